@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryStorage holds an entry and the targets of its pointer fields, so that
+// an entry costs one allocation instead of four.
+type entryStorage struct {
+	entry       raftpb.Entry
+	index, term uint64
+	entryType   raftpb.EntryType
+}
+
+// NewEntry returns an entry that aliases data.
+func NewEntry(index, term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
+	s := &entryStorage{index: index, term: term, entryType: entryType}
+	s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.entryType, data
+	return &s.entry
+}
+
+// AppendEntry appends an entry's term, type and data. The index is implied by
+// the enclosing record.
+func AppendEntry(buffer []byte, entry *raftpb.Entry) []byte {
+	buffer = binary.AppendUvarint(buffer, entry.GetTerm()<<2|uint64(entry.GetType()))
+	return AppendBytes(buffer, entry.Data)
+}
+
+// ReadEntryFields reads what AppendEntry wrote, without allocating.
+func (d *Decoder) ReadEntryFields() (term uint64, entryType raftpb.EntryType, data []byte) {
+	header := d.ReadUvarint()
+	return header >> 2, raftpb.EntryType(header & 3), d.ReadBytes()
+}
+
+// ReadEntry reads what AppendEntry wrote.
+func (d *Decoder) ReadEntry(index uint64) *raftpb.Entry {
+	term, entryType, data := d.ReadEntryFields()
+	return NewEntry(index, term, entryType, data)
+}
