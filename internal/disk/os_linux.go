@@ -1,0 +1,15 @@
+package disk
+
+import (
+	"os"
+	"syscall"
+)
+
+const directFlag = syscall.O_DIRECT
+
+func (f osDirectFile) SyncData() error {
+	if err := syscall.Fdatasync(int(f.Fd())); err != nil {
+		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
