@@ -1,0 +1,34 @@
+// Command onelog runs, operates and queries a OneLog cluster.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// rootCommand is the parent of all commands. Each command's file adds its own.
+var rootCommand = &cobra.Command{
+	Use:           "onelog",
+	Short:         "A sharded, replicated key-value store whose Raft log is its only write-ahead log",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// After the first signal, a second one terminates the process at once.
+	context.AfterFunc(ctx, stop)
+	rootCommand.SetOut(os.Stdout)
+	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
+	})
+	if err := rootCommand.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "onelog:", err)
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,105 @@
+package request
+
+import (
+	"fmt"
+	"strings"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Short names for the operation types.
+const (
+	Get       = onelogv1.OperationType_OPERATION_TYPE_GET
+	Put       = onelogv1.OperationType_OPERATION_TYPE_PUT
+	Delete    = onelogv1.OperationType_OPERATION_TYPE_DELETE
+	Increment = onelogv1.OperationType_OPERATION_TYPE_INCREMENT
+)
+
+// Short names for the outcomes.
+const (
+	Applied         = onelogv1.Outcome_OUTCOME_APPLIED
+	ConditionFailed = onelogv1.Outcome_OUTCOME_CONDITION_FAILED
+	NotApplied      = onelogv1.Outcome_OUTCOME_NOT_APPLIED
+	Unknown         = onelogv1.Outcome_OUTCOME_UNKNOWN
+)
+
+// IsRead reports whether request is a scan or has only gets. A read's identity
+// is ignored.
+func IsRead(request *onelogv1.Request) bool {
+	for _, operation := range request.GetOperations() {
+		if operation.GetType() != Get {
+			return false
+		}
+	}
+	return true
+}
+
+// HasIdentity reports whether request has a session or an idempotency key.
+func HasIdentity(request *onelogv1.Request) bool {
+	return request.Session != nil || request.Idempotency != nil
+}
+
+// GetConsistency returns the consistency of a get or scan.
+func GetConsistency(request *onelogv1.Request) onelogv1.Consistency {
+	if request.Scan != nil {
+		return request.Scan.Consistency
+	}
+	return request.Consistency
+}
+
+// GetPayloadSize returns the sum of request's keys, values and expected values.
+func GetPayloadSize(request *onelogv1.Request) int {
+	size := len(request.Scan.GetPrefix()) + len(request.Scan.GetStartAfter())
+	for _, operation := range request.Operations {
+		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
+	}
+	return size
+}
+
+// IsTransient reports whether response is an error that a retry can resolve.
+func IsTransient(response *onelogv1.Response) bool {
+	switch response.GetError().GetCode() {
+	case onelogv1.ErrorCode_ERROR_CODE_NOT_LEADER, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
+		return true
+	default:
+		return false
+	}
+}
+
+// FormatCode returns the short name of code, such as "too_large".
+func FormatCode(code onelogv1.ErrorCode) string {
+	return strings.ToLower(strings.TrimPrefix(code.String(), "ERROR_CODE_"))
+}
+
+// FormatOutcome returns the short name of outcome, such as "not_applied".
+func FormatOutcome(outcome onelogv1.Outcome) string {
+	return strings.ToLower(strings.TrimPrefix(outcome.String(), "OUTCOME_"))
+}
+
+// NewError returns an error with a formatted message.
+func NewError(code onelogv1.ErrorCode, format string, arguments ...any) *onelogv1.Error {
+	// A protobuf string must be valid UTF-8.
+	return &onelogv1.Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "?")}
+}
+
+// NewInvalidError returns an ERROR_CODE_INVALID error.
+func NewInvalidError(format string, arguments ...any) *onelogv1.Error {
+	return NewError(onelogv1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}
+
+// NewTooLargeError returns an ERROR_CODE_TOO_LARGE error that names both numbers.
+func NewTooLargeError(quantity string, actual, limit int) *onelogv1.Error {
+	return NewError(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, "%s is %d, which exceeds the limit of %d", quantity, actual, limit)
+}
+
+// NewMissingIdentityError returns the error for a write that needs an identity.
+func NewMissingIdentityError() *onelogv1.Error {
+	return NewInvalidError("an increment, compare-and-set, conditional write or transaction needs an identity: " +
+		"add an idempotency key (the Idempotency-Key header in HTTP, the idempotency field in gRPC) or a session")
+}
+
+// NewRefusal returns a response with the outcome not applied.
+func NewRefusal(id uint64, failure *onelogv1.Error) *onelogv1.Response {
+	return &onelogv1.Response{Id: id, Outcome: NotApplied, Error: failure}
+}

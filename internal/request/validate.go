@@ -1,0 +1,179 @@
+// Package request holds the API's limits, its stateless validation and the
+// classification of requests and responses. Client and server share it.
+package request
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// The limits and defaults of the API. Sizes are in bytes.
+const (
+	MaxKeySize            = 1024
+	MaxValueSize          = 1 << 20
+	MaxOperationCount     = 128
+	MaxIdempotencyKeySize = 256
+	// MaxRequestSize bounds the sum of a request's keys, values and expected values.
+	MaxRequestSize = 4 << 20
+	// MaxBatchCount bounds the requests in one RequestBatch.
+	MaxBatchCount = 16384
+
+	DefaultScanLimit = 100
+	MaxScanLimit     = 10000
+	MaxScanPageSize  = 4 << 20
+
+	// MaxTTL bounds TTLs and idempotency retentions.
+	MaxTTL           = 100 * 365 * 24 * time.Hour
+	DefaultRetention = 24 * time.Hour
+	// MaxSessionLifetime bounds how far Session.expires_at_ms is ahead of cluster time.
+	MaxSessionLifetime = time.Hour
+
+	maxTTLMs = uint64(MaxTTL / time.Millisecond)
+	// maxExpiresAtMs is the end of the year 9999.
+	maxExpiresAtMs = 253402300799999
+)
+
+// Validate checks everything that needs no state, and returns the slot of the
+// request's partition key.
+func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
+	if request.GetScan() != nil {
+		return validateScan(request)
+	}
+	operations := request.GetOperations()
+	if len(operations) == 0 {
+		return 0, NewInvalidError("request has neither operations nor a scan")
+	}
+	if len(operations) > MaxOperationCount {
+		return 0, NewTooLargeError("operation count", len(operations), MaxOperationCount)
+	}
+	for index, operation := range operations {
+		failure = validateOperation(operation)
+		if failure == nil && index > 0 {
+			failure = validatePartition(operations[0].Key, operation.Key)
+		}
+		if failure != nil {
+			if len(operations) > 1 {
+				failure.Message = fmt.Sprintf("operation %d: %s", index, failure.Message)
+			}
+			return 0, failure
+		}
+	}
+	if size := GetPayloadSize(request); size > MaxRequestSize {
+		return 0, NewTooLargeError("transaction size in bytes", size, MaxRequestSize)
+	}
+	if IsRead(request) {
+		failure = validateConsistency(request.Consistency)
+	} else {
+		failure = validateWrite(request)
+	}
+	return keyspace.GetSlot(operations[0].Key), failure
+}
+
+func validatePartition(firstKey, key []byte) *onelogv1.Error {
+	expected, actual := keyspace.GetPartitionKey(firstKey), keyspace.GetPartitionKey(key)
+	if !bytes.Equal(expected, actual) {
+		return NewInvalidError("partition key %q differs from %q of operation 0; give all keys of a transaction one tag, as in {acct:7}/balance", actual, expected)
+	}
+	return nil
+}
+
+func validateOperation(operation *onelogv1.Operation) *onelogv1.Error {
+	switch {
+	case len(operation.GetKey()) == 0:
+		return NewInvalidError("key is empty, expected 1 to %d bytes", MaxKeySize)
+	case len(operation.Key) > MaxKeySize:
+		return NewTooLargeError("key size in bytes", len(operation.Key), MaxKeySize)
+	case len(operation.Value) > MaxValueSize:
+		return NewTooLargeError("value size in bytes", len(operation.Value), MaxValueSize)
+	case len(operation.ExpectedValue) > MaxValueSize:
+		return NewTooLargeError("expected value size in bytes", len(operation.ExpectedValue), MaxValueSize)
+	case operation.Type < Get || operation.Type > Increment:
+		return NewInvalidError("operation type %d is not get, put, delete or increment", operation.Type)
+	case operation.Type != Put && (len(operation.Value) > 0 || operation.TtlMs != 0 || operation.ExpiresAtMs != 0):
+		return NewInvalidError("value, ttl_ms and expires_at_ms apply only to a put")
+	case operation.Type != Increment && (operation.Delta != 0 || operation.Min != nil || operation.Max != nil):
+		return NewInvalidError("delta, min and max apply only to an increment")
+	case operation.Min != nil && operation.Max != nil && *operation.Min > *operation.Max:
+		return NewInvalidError("min %d is greater than max %d", *operation.Min, *operation.Max)
+	case operation.TtlMs != 0 && operation.ExpiresAtMs != 0:
+		return NewInvalidError("ttl_ms and expires_at_ms exclude each other")
+	case operation.TtlMs > maxTTLMs:
+		return NewInvalidError("ttl_ms %d exceeds the limit of %d (100 years)", operation.TtlMs, maxTTLMs)
+	case operation.ExpiresAtMs > maxExpiresAtMs:
+		return NewInvalidError("expires_at_ms %d exceeds the limit of %d", operation.ExpiresAtMs, uint64(maxExpiresAtMs))
+	}
+	return validateCondition(operation)
+}
+
+func validateCondition(operation *onelogv1.Operation) *onelogv1.Error {
+	switch condition := operation.Condition; {
+	case condition < onelogv1.Condition_CONDITION_NONE || condition > onelogv1.Condition_CONDITION_VALUE:
+		return NewInvalidError("condition %d is unknown", condition)
+	case condition != onelogv1.Condition_CONDITION_NONE && operation.Type != Put && operation.Type != Delete:
+		return NewInvalidError("a condition applies only to a put or delete")
+	case condition != onelogv1.Condition_CONDITION_VERSION && operation.ExpectedVersion != 0:
+		return NewInvalidError("expected_version requires CONDITION_VERSION")
+	case condition != onelogv1.Condition_CONDITION_VALUE && len(operation.ExpectedValue) > 0:
+		return NewInvalidError("expected_value requires CONDITION_VALUE")
+	}
+	return nil
+}
+
+func validateWrite(request *onelogv1.Request) *onelogv1.Error {
+	session, idempotency, first := request.Session, request.Idempotency, request.Operations[0]
+	switch {
+	case request.Consistency != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE:
+		return NewInvalidError("consistency applies only to reads")
+	case session != nil && idempotency != nil:
+		return NewInvalidError("session and idempotency exclude each other")
+	case session != nil:
+		if session.ClientId == 0 || session.Sequence == 0 || session.ExpiresAtMs == 0 {
+			return NewInvalidError("session requires nonzero client_id, sequence and expires_at_ms")
+		}
+		if session.FirstUnanswered > session.Sequence {
+			return NewInvalidError("session first_unanswered %d is greater than sequence %d", session.FirstUnanswered, session.Sequence)
+		}
+	case idempotency != nil:
+		if len(idempotency.Key) == 0 {
+			return NewInvalidError("idempotency key is empty, expected 1 to %d bytes", MaxIdempotencyKeySize)
+		}
+		if len(idempotency.Key) > MaxIdempotencyKeySize {
+			return NewTooLargeError("idempotency key size in bytes", len(idempotency.Key), MaxIdempotencyKeySize)
+		}
+		if idempotency.RetentionMs > maxTTLMs {
+			return NewInvalidError("retention_ms %d exceeds the limit of %d (100 years)", idempotency.RetentionMs, maxTTLMs)
+		}
+	case len(request.Operations) > 1 || first.Type == Increment || first.Condition != onelogv1.Condition_CONDITION_NONE:
+		return NewMissingIdentityError()
+	}
+	return nil
+}
+
+func validateConsistency(consistency onelogv1.Consistency) *onelogv1.Error {
+	if consistency < onelogv1.Consistency_CONSISTENCY_LINEARIZABLE || consistency > onelogv1.Consistency_CONSISTENCY_STALE {
+		return NewInvalidError("consistency %d is unknown", consistency)
+	}
+	return nil
+}
+
+func validateScan(request *onelogv1.Request) (uint16, *onelogv1.Error) {
+	scan := request.Scan
+	_, hasTag := keyspace.FindHashTag(scan.Prefix)
+	switch {
+	case len(request.Operations) > 0 || request.Consistency != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE:
+		return 0, NewInvalidError("a scan excludes the request's operations and consistency")
+	case len(scan.Prefix) > MaxKeySize:
+		return 0, NewTooLargeError("prefix size in bytes", len(scan.Prefix), MaxKeySize)
+	case len(scan.StartAfter) > MaxKeySize:
+		return 0, NewTooLargeError("start_after size in bytes", len(scan.StartAfter), MaxKeySize)
+	case !hasTag:
+		return 0, NewInvalidError("scan prefix %q contains no complete partition key, such as {acct:7}", scan.Prefix)
+	case scan.Limit > MaxScanLimit:
+		return 0, NewTooLargeError("scan limit", int(scan.Limit), MaxScanLimit)
+	}
+	return keyspace.GetSlot(scan.Prefix), validateConsistency(scan.Consistency)
+}

@@ -1,0 +1,78 @@
+// Package rpc configures gRPC clients and servers: codec, flow control, message
+// limits and transport security.
+package rpc
+
+import (
+	"crypto/tls"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/dorellpay/onelog/internal/network"
+)
+
+const (
+	// MaxMessageSize bounds one gRPC message in either direction.
+	MaxMessageSize = 64 << 20
+
+	// Static windows turn off bandwidth estimation, which costs a ping and its
+	// acknowledgement for nearly every message of a request stream.
+	streamWindowSize     = 4 << 20
+	connectionWindowSize = 16 << 20
+
+	maxConcurrentStreams = 4096
+	keepaliveInterval    = 10 * time.Second
+	keepaliveTimeout     = 10 * time.Second
+)
+
+// Dialer creates gRPC connections.
+type Dialer struct {
+	Network network.Network
+	// TLS is nil for plaintext.
+	TLS *tls.Config
+}
+
+// Dial returns a new connection to address, which connects on first use and
+// reconnects within a second of the server's return.
+func (d Dialer) Dial(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithContextDialer(d.Network.Dial),
+		grpc.WithTransportCredentials(newCredentials(d.TLS)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithDisableRetry(),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 800 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+	)
+}
+
+// NewServer returns a server that matches Dialer. tlsConfig is nil for plaintext.
+func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(newCredentials(tlsConfig)),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.StaticConnWindowSize(connectionWindowSize),
+		grpc.MaxConcurrentStreams(maxConcurrentStreams),
+		grpc.ConnectionTimeout(10 * time.Second),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 6 * keepaliveInterval, Timeout: 2 * keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	}, options...)...)
+}
+
+func newCredentials(config *tls.Config) credentials.TransportCredentials {
+	if config == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(config)
+}
