@@ -1,0 +1,223 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// startTimeout bounds the wait for a node that has just been started.
+const startTimeout = 10 * time.Second
+
+// ErrAlreadyInitialized means that a node given to Initialize or CreateEmpty
+// already belongs to a cluster.
+var ErrAlreadyInitialized = errors.New("cluster is already initialized")
+
+// InitOptions describes a new cluster.
+type InitOptions struct {
+	// Addresses are client addresses. Node IDs are 1, 2, ... in this order.
+	Addresses    []string
+	ShardCount   int
+	ReplicaCount int
+	// Scatter and RandomPlacement widen the placement: see placement.Options.
+	Scatter         int
+	RandomPlacement bool
+	Dial            DialFunc
+}
+
+func (o InitOptions) getPlacementOptions() placement.Options {
+	return placement.Options{ShardCount: o.ShardCount, ReplicaCount: o.ReplicaCount, Scatter: o.Scatter, Random: o.RandomPlacement}
+}
+
+// Initialize creates a cluster of empty nodes, or completes an interrupted
+// Initialize. It returns ErrAlreadyInitialized if nothing is left to complete.
+//
+// A store ID is used for one Join only, so an empty node that still has the
+// store ID of the first topology has never voted, and may be bootstrapped.
+func Initialize(ctx context.Context, options InitOptions) (*nodev1.Topology, error) {
+	return createCluster(ctx, options, true)
+}
+
+// CreateEmpty creates a cluster of empty nodes without any replica. The caller
+// installs every shard, and the metadata group last.
+func CreateEmpty(ctx context.Context, options InitOptions) (*nodev1.Topology, error) {
+	return createCluster(ctx, options, false)
+}
+
+func createCluster(ctx context.Context, options InitOptions, bootstrap bool) (*nodev1.Topology, error) {
+	if err := options.getPlacementOptions().Validate(len(options.Addresses)); err != nil {
+		return nil, err
+	}
+	connections := NewConnections(options.Dial)
+	defer connections.Close()
+	statuses, err := probeNodes(ctx, connections, options.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	var topology *nodev1.Topology
+	switch joined := slices.IndexFunc(statuses, func(s *nodev1.NodeStatus) bool { return !isEmpty(s) }); {
+	case joined < 0:
+		topology, err = createTopology(statuses, options, bootstrap)
+	case bootstrap:
+		topology, err = loadInterruptedTopology(ctx, connections, statuses, joined, options)
+	default:
+		err = fmt.Errorf("node at %s is not empty: %w", options.Addresses[joined], ErrAlreadyInitialized)
+	}
+	if err != nil {
+		return nil, err
+	}
+	join := func(index int) error {
+		descriptor := topology.Nodes[index]
+		if !isEmpty(statuses[index]) || statuses[index].Node.StoreId != descriptor.StoreId {
+			return nil // Joined already, or a new store that the controller adopts.
+		}
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		defer cancel()
+		request := &nodev1.JoinRequest{Topology: topology, NodeId: descriptor.Id, Bootstrap: bootstrap}
+		if _, err := connections.GetNode(descriptor.ClientAddress).Join(ctx, request); err != nil {
+			return fmt.Errorf("join node %d at %s: %w", descriptor.Id, descriptor.ClientAddress, err)
+		}
+		return nil
+	}
+	// The first node joins alone, so that only one of two concurrent calls proceeds.
+	if err := join(0); err != nil {
+		return nil, err
+	}
+	if err := runAll(len(statuses)-1, func(index int) error { return join(index + 1) }); err != nil {
+		return nil, err
+	}
+	return topology, nil
+}
+
+func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, bootstrap bool) (*nodev1.Topology, error) {
+	topology := &nodev1.Topology{
+		ClusterId:    rand.Uint64() | 1,
+		ClusterName:  statuses[0].ClusterName,
+		Version:      planner.BootstrapVersion,
+		ReplicaCount: uint32(options.ReplicaCount),
+		NextNodeId:   uint32(len(statuses)) + 1,
+	}
+	if !bootstrap {
+		topology.Version++ // Initialize must not complete an interrupted restore with empty shards.
+	}
+	for index, nodeStatus := range statuses {
+		descriptor := nodeStatus.Node.CloneVT()
+		descriptor.Id = uint32(index) + 1
+		topology.Nodes = append(topology.Nodes, descriptor)
+	}
+	var err error
+	topology.Shards, err = placement.Create(topology.Nodes, options.getPlacementOptions())
+	return topology, err
+}
+
+// loadInterruptedTopology returns the topology that statuses[joined] has, if an
+// interrupted Initialize with the same options left nodes to bootstrap.
+func loadInterruptedTopology(ctx context.Context, connections *Connections, statuses []*nodev1.NodeStatus, joined int, options InitOptions) (*nodev1.Topology, error) {
+	refusal := fmt.Errorf("node at %s belongs to cluster %q: %w", options.Addresses[joined], statuses[joined].ClusterName, ErrAlreadyInitialized)
+	for _, nodeStatus := range statuses {
+		if !isEmpty(nodeStatus) && (nodeStatus.TopologyVersion != planner.BootstrapVersion || nodeStatus.ClusterId != statuses[joined].ClusterId) {
+			return nil, refusal
+		}
+	}
+	topology, err := FetchTopology(ctx, connections, options.Addresses[joined:joined+1])
+	if err != nil {
+		return nil, err
+	}
+	if topology.Version != planner.BootstrapVersion || len(topology.Nodes) != len(statuses) {
+		return nil, refusal
+	}
+	pendingCount := 0
+	for index, descriptor := range topology.Nodes {
+		if descriptor.ClientAddress != statuses[index].Node.ClientAddress {
+			return nil, refusal
+		}
+		if isEmpty(statuses[index]) && statuses[index].Node.StoreId == descriptor.StoreId {
+			pendingCount++
+		}
+	}
+	if pendingCount == 0 {
+		return nil, refusal
+	}
+	if len(topology.Shards)-1 != options.ShardCount || int(topology.ReplicaCount) != options.ReplicaCount {
+		return nil, fmt.Errorf("an interrupted init used shard count %d and replica count %d, not %d and %d",
+			len(topology.Shards)-1, topology.ReplicaCount, options.ShardCount, options.ReplicaCount)
+	}
+	return topology, nil
+}
+
+// probeNodes returns the status at each address. It checks that the nodes are
+// distinct, share a cluster name and answer at their advertised addresses.
+func probeNodes(ctx context.Context, connections *Connections, addresses []string) ([]*nodev1.NodeStatus, error) {
+	statuses := make([]*nodev1.NodeStatus, len(addresses))
+	err := runAll(len(addresses), func(index int) (err error) {
+		statuses[index], err = probeNode(ctx, connections, addresses[index])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	indexByAddress := make(map[string]int)
+	for index, nodeStatus := range statuses {
+		if nodeStatus.ClusterName != statuses[0].ClusterName {
+			return nil, fmt.Errorf("node at %s has cluster name %q, but node at %s has %q",
+				addresses[index], nodeStatus.ClusterName, addresses[0], statuses[0].ClusterName)
+		}
+		for _, address := range []string{nodeStatus.Node.ClientAddress, nodeStatus.Node.PeerAddress} {
+			if other, found := indexByAddress[address]; found {
+				return nil, fmt.Errorf("nodes at %s and %s both advertise address %s", addresses[other], addresses[index], address)
+			}
+			indexByAddress[address] = index
+		}
+	}
+	return statuses, nil
+}
+
+func probeNode(ctx context.Context, connections *Connections, address string) (*nodev1.NodeStatus, error) {
+	deadline := time.Now().Add(startTimeout)
+	nodeStatus, err := connections.getStatus(ctx, address, true)
+	for status.Code(err) == codes.Unavailable || nodeStatus.GetState() == nodev1.NodeStatus_STATE_STARTING {
+		if time.Now().After(deadline) || Sleep(ctx, 50*time.Millisecond) != nil {
+			if err == nil {
+				err = errors.New("node is still starting")
+			}
+			break
+		}
+		nodeStatus, err = connections.getStatus(ctx, address, true)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("get status of node at %s: %w", address, err)
+	}
+	if advertised := nodeStatus.GetNode().GetClientAddress(); advertised != address {
+		other, err := connections.getStatus(ctx, advertised, true)
+		if err != nil || other.GetNode().GetStoreId() != nodeStatus.GetNode().GetStoreId() {
+			return nil, errors.Join(fmt.Errorf("node at %s advertises client address %q, but does not answer there", address, advertised), err)
+		}
+	}
+	return nodeStatus, nil
+}
+
+func isEmpty(nodeStatus *nodev1.NodeStatus) bool {
+	return nodeStatus.State == nodev1.NodeStatus_STATE_EMPTY
+}
+
+// runAll runs task concurrently for 0 to count-1, and joins the errors.
+func runAll(count int, task func(index int) error) error {
+	failures := make([]error, count)
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { failures[index] = task(index) })
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}

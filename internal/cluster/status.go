@@ -1,0 +1,212 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// topShardCount is the length of the rankings in a Status.
+const topShardCount = 5
+
+// Status summarizes a cluster. Its lists of shard IDs include the metadata
+// group as shard 0.
+type Status struct {
+	ClusterName     string       `json:"cluster_name"`
+	TopologyVersion uint64       `json:"topology_version"`
+	ShardCount      int          `json:"shard_count"`
+	ReplicaCount    int          `json:"replica_count"`
+	Nodes           []NodeStatus `json:"nodes"`
+	// AllShardsHaveLeader is true if LeaderlessShards is empty.
+	AllShardsHaveLeader bool `json:"all_shards_have_leader"`
+	// Healthy is true if, in addition, every shard's members are exactly its
+	// placement, running and caught up.
+	Healthy bool `json:"healthy"`
+	// LeaderlessShards have no leader that a majority follows.
+	LeaderlessShards []uint32 `json:"leaderless_shards"`
+	// UnderReplicatedShards have fewer running, caught-up voters than placed.
+	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
+	// MovingShards have a membership that differs from their placement.
+	MovingShards []uint32 `json:"moving_shards"`
+	// PinningShards hold back log truncation on some node.
+	PinningShards []uint32 `json:"pinning_shards"`
+	// ThrottledShards refuse writes on some node until they have flushed.
+	ThrottledShards []uint32 `json:"throttled_shards"`
+	// HottestShards and LaggingShards are the top of Shards by request count and lag.
+	HottestShards []ShardStatus `json:"hottest_shards"`
+	LaggingShards []ShardStatus `json:"lagging_shards"`
+	// Shards is indexed by shard ID.
+	Shards []ShardStatus `json:"shards,omitempty"`
+}
+
+// NodeStatus summarizes one node.
+type NodeStatus struct {
+	ID            uint32 `json:"id"`
+	ClientAddress string `json:"client_address"`
+	HTTPAddress   string `json:"http_address"`
+	Zone          string `json:"zone"`
+	// State is "unreachable", or what the node reports: "active", "empty",
+	// "damaged", "starting" or "stopping".
+	State string `json:"state"`
+	// PlacementState is "active", "draining" or "dead".
+	PlacementState  string            `json:"placement_state"`
+	Ready           bool              `json:"ready"`
+	Problem         string            `json:"problem,omitempty"`
+	ReplicaCount    int               `json:"replica_count"`
+	LeaderCount     int               `json:"leader_count"`
+	MaxLag          uint64            `json:"max_lag_entries"`
+	LogBytes        uint64            `json:"log_bytes"`
+	ReplayBytes     uint64            `json:"replay_bytes"`
+	TableBytes      uint64            `json:"table_bytes"`
+	MemtableBytes   uint64            `json:"memtable_bytes"`
+	PinningShards   []uint32          `json:"pinning_shards,omitempty"`
+	ThrottledShards []uint32          `json:"throttled_shards,omitempty"`
+	Counters        map[string]uint64 `json:"counters,omitempty"`
+}
+
+// ShardStatus summarizes one shard.
+type ShardStatus struct {
+	ID uint32 `json:"id"`
+	// LeaderNodeID is 0 without a leader that a majority follows.
+	LeaderNodeID   uint32   `json:"leader_node_id"`
+	Placement      []uint32 `json:"placement"`
+	Voters         []uint32 `json:"voters"`
+	Learners       []uint32 `json:"learners,omitempty"`
+	LiveVoterCount int      `json:"live_voter_count"`
+	// Lag is the number of entries that the slowest voter lacks.
+	Lag uint64 `json:"lag_entries"`
+	// WriteCount and ReadCount are summed over the running replicas, each since
+	// its process started.
+	WriteCount uint64 `json:"write_count"`
+	ReadCount  uint64 `json:"read_count"`
+}
+
+// CollectStatus polls every node of the cluster that the endpoints belong to.
+// It does not need the metadata group.
+func CollectStatus(ctx context.Context, dial DialFunc, endpoints []string) (*Status, error) {
+	connections := NewConnections(dial)
+	defer connections.Close()
+	topology, err := FetchTopology(ctx, connections, endpoints)
+	if err != nil {
+		return nil, err
+	}
+	return TakeSurvey(ctx, connections, topology).GetStatus(), nil
+}
+
+// GetStatus summarizes the survey.
+func (s *Survey) GetStatus() *Status {
+	result := &Status{
+		ClusterName:           s.Topology.ClusterName,
+		TopologyVersion:       s.Topology.Version,
+		ShardCount:            len(s.Topology.Shards) - 1,
+		ReplicaCount:          int(s.Topology.ReplicaCount),
+		Nodes:                 make([]NodeStatus, len(s.Topology.Nodes)),
+		LeaderlessShards:      []uint32{},
+		UnderReplicatedShards: []uint32{},
+		MovingShards:          []uint32{},
+		PinningShards:         []uint32{},
+		ThrottledShards:       []uint32{},
+	}
+	nodes := make(map[uint32]*NodeStatus)
+	for index, descriptor := range s.Topology.Nodes {
+		node := s.summarizeNode(descriptor)
+		result.Nodes[index], nodes[node.ID] = node, &result.Nodes[index]
+		result.PinningShards = append(result.PinningShards, node.PinningShards...)
+		result.ThrottledShards = append(result.ThrottledShards, node.ThrottledShards...)
+	}
+	slices.Sort(result.PinningShards)
+	slices.Sort(result.ThrottledShards)
+	result.PinningShards, result.ThrottledShards = slices.Compact(result.PinningShards), slices.Compact(result.ThrottledShards)
+	for id := range s.Shards {
+		shard := s.summarizeShard(uint32(id), nodes)
+		result.Shards = append(result.Shards, shard)
+		if shard.LeaderNodeID == 0 {
+			result.LeaderlessShards = append(result.LeaderlessShards, shard.ID)
+		}
+		if shard.LiveVoterCount < len(shard.Placement) {
+			result.UnderReplicatedShards = append(result.UnderReplicatedShards, shard.ID)
+		}
+		if len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
+			result.MovingShards = append(result.MovingShards, shard.ID)
+		}
+	}
+	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
+	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0
+	result.HottestShards = RankShards(result.Shards[1:], func(shard ShardStatus) uint64 { return shard.WriteCount + shard.ReadCount })
+	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
+	return result
+}
+
+func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
+	node := NodeStatus{
+		ID:             descriptor.Id,
+		ClientAddress:  descriptor.ClientAddress,
+		HTTPAddress:    descriptor.HttpAddress,
+		Zone:           descriptor.Zone,
+		PlacementState: formatState(descriptor.State.String()),
+	}
+	reported := s.Statuses[descriptor.Id]
+	if reported == nil {
+		node.State, node.Problem = "unreachable", s.Failures[descriptor.Id].Error()
+		return node
+	}
+	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
+	node.LogBytes, node.ReplayBytes = reported.LogBytes, reported.ReplayBytes
+	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
+	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
+	for _, replica := range reported.Replicas {
+		if replica.Throttled {
+			node.ThrottledShards = append(node.ThrottledShards, replica.ShardId)
+		}
+	}
+	return node
+}
+
+// summarizeShard also adds the shard's leader and lag to nodes.
+func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardStatus {
+	report := &s.Shards[id]
+	shard := ShardStatus{ID: id, Placement: s.Topology.Shards[id].NodeIds}
+	for _, replica := range report.Replicas {
+		shard.WriteCount += replica.Status.WriteCount
+		shard.ReadCount += replica.Status.ReadCount
+	}
+	for _, member := range report.Membership.GetMembers() {
+		if member.Learner {
+			shard.Learners = append(shard.Learners, member.NodeId)
+			continue
+		}
+		shard.Voters = append(shard.Voters, member.NodeId)
+		if report.FindReplica(member).GetCaughtUp() {
+			shard.LiveVoterCount++
+		}
+	}
+	slices.Sort(shard.Voters)
+	if !report.HasConfirmedLeader() {
+		return shard
+	}
+	leader := report.Leader.Status
+	shard.LeaderNodeID = report.Leader.NodeID
+	nodes[shard.LeaderNodeID].LeaderCount++
+	for index, member := range leader.Membership.GetMembers() {
+		if node := nodes[member.NodeId]; node != nil && !member.Learner && index < len(leader.MatchIndexes) {
+			lag := leader.LastIndex - min(leader.LastIndex, leader.MatchIndexes[index])
+			shard.Lag, node.MaxLag = max(shard.Lag, lag), max(node.MaxLag, lag)
+		}
+	}
+	return shard
+}
+
+// RankShards returns the few shards with the highest scores above 0.
+func RankShards(shards []ShardStatus, getScore func(ShardStatus) uint64) []ShardStatus {
+	ranked := slices.DeleteFunc(append([]ShardStatus{}, shards...), func(shard ShardStatus) bool { return getScore(shard) == 0 })
+	slices.SortStableFunc(ranked, func(a, b ShardStatus) int { return cmp.Compare(getScore(b), getScore(a)) })
+	return ranked[:min(len(ranked), topShardCount)]
+}
+
+func formatState(enumName string) string {
+	return strings.ToLower(strings.TrimPrefix(enumName, "STATE_"))
+}
+
