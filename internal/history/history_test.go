@@ -1,0 +1,211 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+type defect string
+
+const (
+	noDefect            defect = "none"
+	losesWrites         defect = "loses acknowledged writes"
+	appliesRefused      defect = "applies writes that it reports as not applied"
+	skipsDeduplication  defect = "executes retries again"
+	readsOldState       defect = "serves linearizable reads from an old state"
+	restartsVersions    defect = "restarts versions after a delete"
+	expiresEarly        defect = "expires records early"
+	neverExpires        defect = "never expires records"
+	refusesValidRequest defect = "refuses valid requests"
+)
+
+// memoryStore is a single-node store that loses requests and responses, and
+// has one optional defect.
+type memoryStore struct {
+	mutex       sync.Mutex
+	random      *rand.Rand
+	defect      defect
+	lastVersion uint64
+	records     map[string]*onelogv1.Result
+	oldRecords  map[string]*onelogv1.Result
+	responses   map[string]*onelogv1.Response
+}
+
+func newFailure(outcome onelogv1.Outcome, code onelogv1.ErrorCode) *onelogv1.Response {
+	return &onelogv1.Response{Outcome: outcome, Error: &onelogv1.Error{Code: code}}
+}
+
+func (s *memoryStore) Do(_ context.Context, request *onelogv1.Request) *onelogv1.Response {
+	time.Sleep(time.Millisecond)
+	defer time.Sleep(time.Millisecond)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch s.random.IntN(100) {
+	case 0:
+		s.executeOnce(request)
+		fallthrough
+	case 1:
+		return newFailure(onelogv1.Outcome_OUTCOME_UNKNOWN, onelogv1.ErrorCode_ERROR_CODE_TIMEOUT)
+	case 2:
+		if s.defect == appliesRefused {
+			s.executeOnce(request)
+		}
+		return newFailure(onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE)
+	case 3:
+		if s.defect == refusesValidRequest {
+			return newFailure(onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+		}
+		if s.defect == losesWrites || s.defect == readsOldState && !(&Call{Request: request}).IsWrite() {
+			return s.executeRequest(request, maps.Clone(s.oldRecords))
+		}
+	}
+	return s.executeOnce(request)
+}
+
+func (s *memoryStore) executeOnce(request *onelogv1.Request) *onelogv1.Response {
+	identity := fmt.Sprint(request.Session.GetClientId(), request.Session.GetSequence(), request.Idempotency.GetKey())
+	if response := s.responses[identity]; response != nil && s.defect != skipsDeduplication {
+		return response
+	}
+	s.oldRecords = maps.Clone(s.records)
+	response := s.executeRequest(request, s.records)
+	if request.Session != nil || request.Idempotency != nil {
+		s.responses[identity] = response
+	}
+	return response
+}
+
+func (s *memoryStore) executeRequest(request *onelogv1.Request, records map[string]*onelogv1.Result) *onelogv1.Response {
+	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
+	if request.Scan != nil {
+		for _, key := range slices.Sorted(maps.Keys(records)) {
+			if strings.HasPrefix(key, string(request.Scan.Prefix)) {
+				response.Results = append(response.Results, records[key])
+			}
+		}
+		return response
+	}
+	now, original := uint64(time.Now().UnixMilli()), maps.Clone(records)
+	for index, operation := range request.Operations {
+		key := string(operation.Key)
+		current := records[key]
+		if current == nil || current.ExpiresAtMs != 0 && current.ExpiresAtMs <= now && s.defect != neverExpires {
+			current = &onelogv1.Result{}
+		}
+		state := record{isPresent: current.Version != 0, value: string(current.Value), version: current.Version}
+		if !state.satisfiesCondition(operation) {
+			clear(records)
+			maps.Copy(records, original)
+			return &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_CONDITION_FAILED, FailedIndex: uint32(index), Results: []*onelogv1.Result{current}}
+		}
+		s.lastVersion++
+		next := &onelogv1.Result{Key: operation.Key, Version: s.lastVersion, Value: operation.Value}
+		if s.defect == restartsVersions {
+			next.Version = current.Version + 1
+		}
+		if operation.TtlMs != 0 {
+			next.ExpiresAtMs = now + operation.TtlMs
+		}
+		if operation.TtlMs != 0 && s.defect == expiresEarly {
+			next.ExpiresAtMs = now
+		}
+		switch records[key] = next; operation.Type {
+		case onelogv1.OperationType_OPERATION_TYPE_GET:
+			next, records[key] = current, current
+		case onelogv1.OperationType_OPERATION_TYPE_DELETE:
+			next.Version = 0
+		case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
+			next.Counter = current.Counter + operation.Delta
+			next.Value = strconv.AppendInt(nil, next.Counter, 10)
+		}
+		if next.Version == 0 {
+			delete(records, key)
+		}
+		response.Results = append(response.Results, next)
+	}
+	return response
+}
+
+func recordHistory(t *testing.T, storeDefect defect) (calls History) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &memoryStore{
+			random: rand.New(rand.NewPCG(1, 1)), defect: storeDefect, oldRecords: map[string]*onelogv1.Result{},
+			records: map[string]*onelogv1.Result{}, responses: map[string]*onelogv1.Response{},
+		}
+		workload := NewWorkload(Config{Clients: []Client{store}, Seed: 1, GroupCount: 1, MeanInterval: 5 * time.Millisecond})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		workload.Run(ctx)
+		require.NoError(t, workload.Finish(t.Context()))
+		calls = workload.GetHistory()
+	})
+	return calls
+}
+
+func TestCheck_AcceptsCorrectStoreWithUnknownOutcomes(t *testing.T) {
+	report, err := Check(recordHistory(t, noDefect), CheckOptions{OutputDirectory: t.TempDir()})
+	require.NoError(t, err)
+	require.Zero(t, report.ViolationCount, report.String())
+	require.Positive(t, report.UnknownWriteCount)
+	require.Empty(t, report.OutputFiles)
+	for _, check := range report.Checks {
+		require.Positive(t, check.CheckedCount, check.Name)
+	}
+}
+
+func TestCheck_DetectsEachDefect(t *testing.T) {
+	for storeDefect, expectedChecks := range map[defect][]string{
+		losesWrites:         {CheckLinearizable, CheckExactlyOnce},
+		appliesRefused:      {CheckLinearizable, CheckExactlyOnce},
+		skipsDeduplication:  {CheckLinearizable, CheckExactlyOnce, CheckRetries},
+		readsOldState:       {CheckLinearizable},
+		restartsVersions:    {CheckLinearizable, CheckVersions},
+		expiresEarly:        {CheckExpiry},
+		neverExpires:        {CheckExpiry},
+		refusesValidRequest: {CheckErrors},
+	} {
+		t.Run(string(storeDefect), func(t *testing.T) {
+			report, err := Check(recordHistory(t, storeDefect), CheckOptions{OutputDirectory: t.TempDir()})
+			require.NoError(t, err)
+			for _, check := range report.Checks {
+				if slices.Contains(expectedChecks, check.Name) {
+					require.Positive(t, check.ViolationCount, check.Name)
+				}
+			}
+			require.NotEmpty(t, report.OutputFiles)
+			for _, path := range report.OutputFiles {
+				require.FileExists(t, path)
+			}
+		})
+	}
+}
+
+func TestCheck_ReportsTimeoutAsViolation(t *testing.T) {
+	// No order of the unknown increments explains the read, and there are 2^40 subsets.
+	target, random := &partition{name: "a"}, rand.New(rand.NewPCG(1, 1))
+	read := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED, Results: []*onelogv1.Result{{Version: 1}}}
+	calls := History{{Request: &onelogv1.Request{Operations: []*onelogv1.Operation{target.newGet(totalKey)}}, Attempts: []Attempt{{2, 3, read}}}}
+	for range 40 {
+		calls = append(calls, &Call{
+			Request:  &onelogv1.Request{Operations: []*onelogv1.Operation{target.newIncrement(totalKey, random)}},
+			Attempts: []Attempt{{0, 1, newFailure(onelogv1.Outcome_OUTCOME_UNKNOWN, onelogv1.ErrorCode_ERROR_CODE_TIMEOUT)}},
+		})
+	}
+	report, err := Check(calls, CheckOptions{Timeout: 10 * time.Millisecond})
+	require.NoError(t, err)
+	require.Equal(t, 1, report.ViolationCount)
+	require.Contains(t, report.String(), "exceeded its timeout")
+}
