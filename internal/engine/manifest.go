@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+// recoverManifest verifies the current MANIFEST and makes it durable. After a
+// process crash its last record may be in the page cache only. Pebble would
+// use that record, and delete the tables that it replaces, without a sync.
+func recoverManifest(fs disk.FS, directory string) error {
+	path, err := verifyManifest(fs, directory)
+	if err != nil {
+		return err
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fs, directory)
+}
+
+// verifyManifest checks the current MANIFEST and returns its path.
+func verifyManifest(fs disk.FS, directory string) (string, error) {
+	name, err := atomicfs.ReadMarker(fs, directory, "manifest")
+	if err != nil {
+		return "", err
+	}
+	if name == "" {
+		return "", fmt.Errorf("no MANIFEST marker: %w", disk.ErrCorrupt)
+	}
+	path := fs.PathJoin(directory, name)
+	file, err := fs.Open(path)
+	if err != nil {
+		return "", err
+	}
+	data, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return "", err
+	}
+	if err := checkManifestRecords(data); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return path, nil
+}
+
+// checkManifestRecords fails if a valid record follows an invalid one. Each
+// record is synced before the next is written, so only the last can be torn,
+// but Pebble treats any invalid record as the end of the file.
+func checkManifestRecords(data []byte) error {
+	// A chunk is a checksum (4 bytes), a size (2), a type (1) and a payload. It
+	// does not cross a block, and a block's last bytes may be padding.
+	const headerSize, blockSize, fullChunk, firstChunk = 7, 32 << 10, 1, 2
+	reader := record.NewReader(bytes.NewReader(data), 0)
+	validSize := 0
+	for {
+		payload, err := reader.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, payload)
+		}
+		if err != nil {
+			break
+		}
+		validSize = int(reader.Offset())
+	}
+	if validSize == 0 {
+		return fmt.Errorf("no valid record: %w", disk.ErrCorrupt)
+	}
+	for offset := validSize + headerSize; offset+headerSize <= len(data); offset++ {
+		if chunkType := data[offset+headerSize-1]; chunkType != fullChunk && chunkType != firstChunk {
+			continue
+		}
+		block := data[offset:min(len(data), offset-offset%blockSize+blockSize)]
+		if _, err := record.NewReader(bytes.NewReader(block), 0).Next(); err == nil {
+			return fmt.Errorf("invalid record at offset %d precedes a valid one at %d: %w", validSize, offset, disk.ErrCorrupt)
+		}
+	}
+	return nil
+}

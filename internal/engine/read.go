@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/memtable"
+)
+
+// pinnedIterator pins the tables that existed at its creation, until it or the
+// engine closes.
+type pinnedIterator struct {
+	engine   *Engine
+	iterator *pebble.Iterator
+}
+
+func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) {
+	if err := e.beginCall(); err != nil {
+		return pinnedIterator{}, err
+	}
+	defer e.calls.Done()
+	iterator, err := e.db.NewIter(options)
+	if err != nil {
+		return pinnedIterator{}, e.checkError(err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.iterators[iterator] = struct{}{}
+	return pinnedIterator{e, iterator}, nil
+}
+
+func (p *pinnedIterator) beginCall() error {
+	if p.iterator == nil {
+		return ErrClosed
+	}
+	return p.engine.beginCall()
+}
+
+// Close releases the tables. It may be called twice, and after Engine.Close.
+func (p *pinnedIterator) Close() error {
+	e, iterator := p.engine, p.iterator
+	p.iterator = nil
+	e.mutex.Lock()
+	if e.closed || iterator == nil {
+		e.mutex.Unlock()
+		return nil
+	}
+	delete(e.iterators, iterator)
+	e.calls.Add(1)
+	e.mutex.Unlock()
+	defer e.calls.Done()
+	return e.checkError(iterator.Close())
+}
+
+// Reader does point lookups on the tables at its creation. It is used by one
+// goroutine.
+type Reader struct{ pinnedIterator }
+
+// NewReader returns a reader, which the caller closes. It does no I/O.
+func (e *Engine) NewReader() (*Reader, error) {
+	// DB.Get would skip the Bloom filters of the last level.
+	pinned, err := e.pinTables(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{pinned}, nil
+}
+
+// Get returns a copy of the encoded record of key, or nil. The record may have expired.
+func (r *Reader) Get(key []byte) ([]byte, error) {
+	if err := r.beginCall(); err != nil {
+		return nil, err
+	}
+	defer r.engine.calls.Done()
+	if !r.iterator.SeekPrefixGE(key) {
+		return nil, r.engine.checkError(r.iterator.Error())
+	}
+	value, err := r.iterator.ValueAndErr()
+	return bytes.Clone(value), r.engine.checkError(err)
+}
+
+// View is a key range of the tables at its creation, overlaid with frozen
+// memtables. It is used by one goroutine at a time.
+type View struct {
+	pinnedIterator
+	lower, upper []byte
+	tables       []*memtable.Table
+}
+
+// NewView returns a view of the records in [lower, upper), which the caller
+// closes. tables are frozen and ordered newest first; nil ones are ignored. It
+// does no I/O.
+func (e *Engine) NewView(lower, upper []byte, tables ...*memtable.Table) (*View, error) {
+	if bytes.Compare(lower, upper) > 0 {
+		return nil, fmt.Errorf("view: lower bound %x is above upper bound %x", lower, upper)
+	}
+	view := &View{lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
+	for _, table := range tables {
+		if table != nil {
+			view.tables = append(view.tables, table)
+		}
+	}
+	var err error
+	if view.pinnedIterator, err = e.pinTables(&pebble.IterOptions{LowerBound: view.lower, UpperBound: view.upper}); err != nil {
+		return nil, err
+	}
+	return view, nil
+}
+
+// Walk visits the records that are live at shardTime in ascending key order,
+// until visit returns false. The arguments are valid during the call only.
+func (v *View) Walk(shardTime uint64, visit func(key, record []byte) bool) error {
+	if err := v.beginCall(); err != nil {
+		return err
+	}
+	defer v.engine.calls.Done()
+	cursors := make([]*memtable.Cursor, len(v.tables))
+	for i, table := range v.tables {
+		cursors[i] = table.NewCursor(v.lower, v.upper)
+	}
+	iterator := v.iterator
+	for isValid := iterator.First(); ; {
+		if v.engine.ctx.Err() != nil {
+			return context.Cause(v.engine.ctx)
+		}
+		// An error must stop the walk before any later memtable key is visited.
+		if !isValid && iterator.Error() != nil {
+			return v.engine.checkError(iterator.Error())
+		}
+		key, value := findLowestEntry(cursors)
+		order := 1
+		if isValid && key == nil {
+			order = -1
+		} else if isValid {
+			order = bytes.Compare(iterator.Key(), key)
+		}
+		if order < 0 {
+			var err error
+			if value, err = iterator.ValueAndErr(); err != nil {
+				return v.engine.checkError(err)
+			}
+			key = iterator.Key()
+		} else if key == nil {
+			return nil
+		} else {
+			advanceCursors(cursors, key)
+		}
+		if _, isLive := getExpiry(value, shardTime); !isStateKey(key) && isLive && !visit(key, value) {
+			return nil
+		}
+		if order <= 0 {
+			isValid = iterator.Next()
+		}
+	}
+}
+
+func isStateKey(key []byte) bool {
+	return len(key) == keyspace.PrefixSize && keyspace.Kind(key[keyspace.PrefixSize-1]) == keyspace.KindState
+}
+
+// findLowestEntry returns the lowest key of the cursors and its value in the
+// first cursor that has it, or nil if all are exhausted.
+func findLowestEntry(cursors []*memtable.Cursor) (lowestKey, lowestValue []byte) {
+	for _, cursor := range cursors {
+		if cursor.GetCount() == 0 {
+			continue
+		}
+		if key, value := cursor.GetEntry(); lowestKey == nil || bytes.Compare(key, lowestKey) < 0 {
+			lowestKey, lowestValue = key, value
+		}
+	}
+	return lowestKey, lowestValue
+}
+
+// advanceCursors advances every cursor that is at key.
+func advanceCursors(cursors []*memtable.Cursor, key []byte) {
+	for _, cursor := range cursors {
+		if cursor.GetCount() == 0 {
+			continue
+		}
+		if current, _ := cursor.GetEntry(); bytes.Equal(current, key) {
+			cursor.Advance()
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// shard is what the engine remembers about one span.
+type shard struct {
+	span keyspace.Span
+	// lock serializes the flushes, installations and rewrite chunks of the
+	// span, and guards the fields below.
+	lock chan struct{}
+	// histogram equals the one in the state key. It is nil until that is read.
+	histogram *expiryHistogram
+	// rewrite is the rewrite in progress, if any.
+	rewrite *rewriteProgress
+}
+
+// LoadState returns the flushed state of a shard, or nil if the shard was never
+// stored. It also registers the shard for expiry.
+func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
+	if err := e.beginCall(); err != nil {
+		return nil, err
+	}
+	defer e.calls.Done()
+	shard, err := e.lockShard(context.Background(), span)
+	if err != nil {
+		return nil, err
+	}
+	defer shard.unlock()
+	state, histogram, err := e.readState(span)
+	if err != nil {
+		return nil, err
+	}
+	e.setHistogram(shard, histogram)
+	return state, nil
+}
+
+func (e *Engine) lockShard(ctx context.Context, span keyspace.Span) (*shard, error) {
+	e.mutex.Lock()
+	entry := e.shards[span.Shard]
+	if entry == nil {
+		entry = &shard{span: span, lock: make(chan struct{}, 1)}
+		e.shards[span.Shard] = entry
+	}
+	e.mutex.Unlock()
+	return entry, e.acquireLock(ctx, entry.lock)
+}
+
+func (s *shard) unlock() { <-s.lock }
+
+// setHistogram records the stored histogram of a locked shard.
+func (e *Engine) setHistogram(shard *shard, histogram *expiryHistogram) {
+	shard.histogram = histogram
+	if histogram.expiredBytes >= e.tuning.minExpiredBytes {
+		e.scheduler.addExpiryCandidate(shard)
+	}
+}
+
+// readState returns a nil state and an empty histogram for a shard that was never stored.
+func (e *Engine) readState(span keyspace.Span) (*nodev1.AppliedState, *expiryHistogram, error) {
+	value, closer, err := e.db.Get(span.StateKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, newExpiryHistogram(), nil
+	}
+	var stored storedState
+	if err == nil {
+		defer closer.Close()
+		stored, err = decodeState(value)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("read state of shard %d: %w", span.Shard, e.checkError(err))
+	}
+	if stored.shard != span.Shard {
+		return nil, nil, fmt.Errorf("read state of shard %d: key %x belongs to shard %d", span.Shard, span.StateKey, stored.shard)
+	}
+	return stored.applied, stored.histogram, nil
+}
+
+// storedState is the value of a state key.
+type storedState struct {
+	shard     uint32
+	histogram *expiryHistogram
+	applied   *nodev1.AppliedState
+}
+
+func encodeState(state storedState) ([]byte, error) {
+	message, err := state.applied.MarshalVT()
+	return append(state.histogram.appendEncoding(binary.AppendUvarint(nil, uint64(state.shard))), message...), err
+}
+
+func decodeState(value []byte) (storedState, error) {
+	decoder := wire.NewDecoder(value)
+	state := storedState{uint32(decoder.ReadUvarint()), decodeExpiryHistogram(&decoder), &nodev1.AppliedState{}}
+	if err := errors.Join(state.applied.UnmarshalVT(decoder.ReadRaw(decoder.Len())), decoder.Err()); err != nil {
+		return storedState{}, fmt.Errorf("%w: decode state: %w", disk.ErrCorrupt, err)
+	}
+	return state, nil
+}

@@ -1,0 +1,128 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// pebbleFormat is part of the disk format: changing it needs a new formatVersion.
+	pebbleFormat = pebble.FormatValueSeparation
+
+	defaultCacheSize      = 64 << 20
+	defaultMemtableBudget = 192 << 20
+
+	// The free-space reserve is the disk size over reserveDivisor, at most maxReserve.
+	reserveDivisor = 64
+	maxReserve     = 512 << 20
+)
+
+// tuning holds the sizes that tests reduce. journal/engine-compaction.md and
+// journal/expiry.md have the measurements behind the defaults.
+type tuning struct {
+	// level0Depth is the number of overlapping flushes that starts a compaction.
+	level0Depth int
+	// baseLevelFactor is the size of the level below 0, in memtable budgets.
+	baseLevelFactor int64
+	tableSize       int64
+	blockSize       int
+	compression     *sstable.CompressionProfile
+	// A shard is rewritten when its expired records reach both limits.
+	expiredPercent, minExpiredBytes uint64
+	// rewriteChunkSize bounds the bytes that a rewrite reads while it blocks
+	// the shard's flush.
+	rewriteChunkSize int
+}
+
+func getDefaultTuning() tuning {
+	return tuning{
+		level0Depth:      8,
+		baseLevelFactor:  16,
+		tableSize:        8 << 20,
+		blockSize:        4 << 10,
+		compression:      sstable.MinLZCompression,
+		expiredPercent:   25,
+		minExpiredBytes:  64 << 10,
+		rewriteChunkSize: 16 << 20,
+	}
+}
+
+func (e *Engine) makePebbleOptions() *pebble.Options {
+	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+	options := &pebble.Options{
+		FS:                 e.fs,
+		FormatMajorVersion: pebbleFormat,
+		DisableWAL:         true,
+		CacheSize:          cmp.Or(e.options.CacheSize, defaultCacheSize),
+		MemTableSize:       64 << 10,
+		MaxOpenFiles:       16 << 10,
+		// tableFile starts the writeback.
+		BytesPerSync:        math.MaxInt,
+		MaxManifestFileSize: 1 << 20,
+		// The collector retries a failed read without delay, and opens every table at startup.
+		DisableTableStats: true,
+		// Pebble compacts at half of this depth. The file count grows with the
+		// shard count and is no reason to compact.
+		L0CompactionThreshold:      2 * e.tuning.level0Depth,
+		L0CompactionFileThreshold:  math.MaxInt32,
+		L0StopWritesThreshold:      math.MaxInt32,
+		LBaseMaxBytes:              e.tuning.baseLevelFactor * cmp.Or(e.options.MemtableBudget, defaultMemtableBudget),
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
+		Logger:                     pebbleLogger{e},
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.checkError(info.Details) },
+			BackgroundError: e.handleMaintenanceError,
+		},
+	}
+	options.Levels[0] = pebble.LevelOptions{
+		BlockSize:    e.tuning.blockSize,
+		FilterPolicy: bloom.FilterPolicy(10),
+		Compression:  func() *sstable.CompressionProfile { return e.tuning.compression },
+	}
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = e.tuning.tableSize
+	}
+	options.Experimental.CompactionScheduler = e.scheduler
+	options.Experimental.L0CompactionConcurrency = e.tuning.level0Depth + 2
+	options.Experimental.CompactionDebtConcurrency = math.MaxUint64
+	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.SpanPolicyFunc = e.findShardEnd
+	options.EnsureDefaults()
+	return options
+}
+
+// findShardEnd ends each compaction output at a shard boundary, so that the
+// compaction, rewrite or removal of one shard does not involve its neighbors.
+func (e *Engine) findShardEnd(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, shard := range e.shards {
+		if bytes.Compare(key, shard.span.End) < 0 && (end == nil || bytes.Compare(shard.span.End, end) < 0) {
+			end = shard.span.End
+		}
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
+
+type pebbleLogger struct{ engine *Engine }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.engine.options.Logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.engine.options.Logger.Warn("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf fails the engine instead of the process.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.engine.fs.recordFailure(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
+}

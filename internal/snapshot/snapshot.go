@@ -1,0 +1,179 @@
+// Package snapshot reads and writes the stream of one shard's state and
+// records that transfers, backups and exports use.
+//
+// The first chunk has the state and the format version, the next ones have
+// length-prefixed keys and records in key order, and the final one has Last set.
+// Each chunk carries the checksum of the stream up to its end.
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	formatVersion = 1
+	// chunkSize is exceeded by at most one record.
+	chunkSize = 256 << 10
+)
+
+// ErrDamaged reports a stream that is incomplete or fails its checksum. It is
+// not disk.ErrCorrupt, because the receiver's own disk is intact.
+var ErrDamaged = errors.New("damaged snapshot")
+
+// NewLimiter returns a limiter for Write, Read and ComputeChecksum, which any
+// number of them may share. A rate of 0 or less is unlimited.
+func NewLimiter(bytesPerSecond int64) *rate.Limiter {
+	if bytesPerSecond <= 0 {
+		return rate.NewLimiter(rate.Inf, chunkSize)
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), 4*chunkSize)
+}
+
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, size int) error {
+	for limiter != nil && size > 0 {
+		count := min(size, max(limiter.Burst(), 1))
+		if err := limiter.WaitN(ctx, count); err != nil {
+			return err
+		}
+		size -= count
+	}
+	return ctx.Err()
+}
+
+// updateChecksum adds the content of chunk to digest and returns the sum.
+func updateChecksum(digest *xxhash.Digest, chunk *nodev1.SnapshotChunk) (uint64, error) {
+	state, err := chunk.State.MarshalVT()
+	if err != nil {
+		return 0, err
+	}
+	header := binary.AppendUvarint(wire.AppendBytes(nil, state), uint64(len(chunk.Records)))
+	_, _ = digest.Write(fmt.Appendf(header, "%t", chunk.Last))
+	_, _ = digest.Write(chunk.Records)
+	return digest.Sum64(), nil
+}
+
+// Write sends state, without its replica ID, and the records of view that are
+// live at its shard time. limiter may be nil. send owns each chunk.
+func Write(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send func(*nodev1.SnapshotChunk) error) error {
+	_, err := writeChunks(ctx, state, view, limiter, send)
+	return err
+}
+
+// ComputeChecksum returns a checksum of what Write would send. It is equal on
+// equal replicas, whatever they have flushed, compacted or reclaimed.
+func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter) (*nodev1.Checksum, error) {
+	return writeChunks(ctx, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
+}
+
+func writeChunks(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send func(*nodev1.SnapshotChunk) error) (*nodev1.Checksum, error) {
+	digest, result := xxhash.New(), &nodev1.Checksum{Index: state.Index}
+	sendChunk := func(chunk *nodev1.SnapshotChunk) (err error) {
+		if chunk.Checksum, err = updateChecksum(digest, chunk); err != nil {
+			return err
+		}
+		result.Checksum = chunk.Checksum
+		if err := waitForBytes(ctx, limiter, chunk.SizeVT()); err != nil {
+			return err
+		}
+		return send(chunk)
+	}
+	state = state.CloneVT()
+	state.ReplicaId = 0
+	err := sendChunk(&nodev1.SnapshotChunk{State: state, Records: binary.AppendUvarint(nil, formatVersion)})
+	if err != nil {
+		return nil, err
+	}
+	var records []byte
+	walkErr := view.Walk(state.ShardTimeMs, func(key, record []byte) bool {
+		result.RecordCount++
+		if records = wire.AppendBytes(wire.AppendBytes(records, key), record); len(records) >= chunkSize {
+			err = sendChunk(&nodev1.SnapshotChunk{Records: records})
+			records = make([]byte, 0, chunkSize+chunkSize/16)
+		}
+		return err == nil
+	})
+	if err = errors.Join(err, walkErr); err != nil {
+		return nil, err
+	}
+	if err := sendChunk(&nodev1.SnapshotChunk{Records: records, Last: true}); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// Read passes each record of a stream to add, after it has verified the
+// record's chunk, and returns the state once the stream is complete. The
+// arguments of add are valid during the call only. limiter may be nil.
+func Read(ctx context.Context, receive func() (*nodev1.SnapshotChunk, error), limiter *rate.Limiter, add func(key, record []byte) error) (*nodev1.AppliedState, error) {
+	digest := xxhash.New()
+	var state *nodev1.AppliedState
+	for index := 0; ; index++ {
+		chunk, err := receive()
+		if errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("%w: the stream ends after %d chunks, before the last", ErrDamaged, index)
+		} else if err != nil {
+			return nil, err
+		}
+		if index == 0 {
+			// A later version may define the checksum differently.
+			if err := checkHeader(chunk); err != nil {
+				return nil, err
+			}
+			state = chunk.State.CloneVT()
+		}
+		checksum, err := updateChecksum(digest, chunk)
+		if err != nil {
+			return nil, err
+		}
+		if checksum != chunk.Checksum {
+			return nil, fmt.Errorf("%w: chunk %d has checksum %016x, expected %016x", ErrDamaged, index, checksum, chunk.Checksum)
+		}
+		if err := waitForBytes(ctx, limiter, chunk.SizeVT()); err != nil {
+			return nil, err
+		}
+		if index > 0 {
+			if err := decodeRecords(chunk.Records, add); err != nil {
+				return nil, err
+			}
+		}
+		if chunk.Last {
+			return state, nil
+		}
+	}
+}
+
+func checkHeader(chunk *nodev1.SnapshotChunk) error {
+	version, _ := binary.Uvarint(chunk.GetRecords())
+	if chunk.GetState() == nil || version == 0 {
+		return fmt.Errorf("%w: the first chunk lacks the state or the format version", ErrDamaged)
+	}
+	if version > formatVersion {
+		return fmt.Errorf("snapshot version %d, expected %d: %w", version, formatVersion, disk.ErrNewerFormat)
+	}
+	return nil
+}
+
+func decodeRecords(records []byte, add func(key, record []byte) error) error {
+	for decoder := wire.NewDecoder(records); decoder.Len() > 0; {
+		key, record := decoder.ReadBytes(), decoder.ReadBytes()
+		if err := decoder.Err(); err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		if err := add(key, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
