@@ -1,10 +1,12 @@
-// Package client is the Go client of OneLog.
 package client
 
 import (
 	"context"
 	"crypto/tls"
 	"net"
+
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/rpc"
 )
 
 // Config configures a Client. Only Endpoints is required.
@@ -16,4 +18,26 @@ type Config struct {
 	TLS *tls.Config
 	// DialContext opens a connection to a node. Nil means TCP.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
+	// MaxOutstandingBytes bounds the memory of unanswered requests, each counted
+	// as its encoded size plus 512 bytes. Beyond it, requests fail at once with
+	// ErrOverloaded, except those for shards that hold less than an equal share,
+	// up to twice the bound. 0 means 128 MiB.
+	MaxOutstandingBytes int64
+}
+
+func (c Config) getDialer() rpc.Dialer {
+	if c.DialContext == nil {
+		return rpc.Dialer{Network: network.TCP{}, TLS: c.TLS}
+	}
+	return rpc.Dialer{Network: customNetwork{dial: c.DialContext}, TLS: c.TLS}
+}
+
+// customNetwork replaces the dial function of TCP.
+type customNetwork struct {
+	network.TCP
+	dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+func (n customNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.dial(ctx, address)
 }

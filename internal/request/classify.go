@@ -3,6 +3,7 @@ package request
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -65,6 +66,15 @@ func IsTransient(response *onelogv1.Response) bool {
 	default:
 		return false
 	}
+}
+
+// ConvertDuration rounds a positive duration up to milliseconds, because 0 would
+// mean "never" or "default". name is the parameter, for the error message.
+func ConvertDuration(name string, duration time.Duration) (uint64, *onelogv1.Error) {
+	if duration <= 0 {
+		return 0, NewInvalidError("%s %v is not positive", name, duration)
+	}
+	return uint64((duration-1)/time.Millisecond) + 1, nil
 }
 
 // FormatCode returns the short name of code, such as "too_large".

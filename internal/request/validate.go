@@ -19,8 +19,9 @@ const (
 	MaxIdempotencyKeySize = 256
 	// MaxRequestSize bounds the sum of a request's keys, values and expected values.
 	MaxRequestSize = 4 << 20
-	// MaxBatchCount bounds the requests in one RequestBatch.
-	MaxBatchCount = 16384
+	// MaxBatchRequestCount and MaxBatchOperationCount bound one RequestBatch.
+	MaxBatchRequestCount   = 16384
+	MaxBatchOperationCount = 65536
 
 	DefaultScanLimit = 100
 	MaxScanLimit     = 10000
@@ -40,6 +41,21 @@ const (
 // Validate checks everything that needs no state, and returns the slot of the
 // request's partition key.
 func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
+	slot, failure = ValidateContent(request)
+	if failure != nil || HasIdentity(request) || IsRead(request) {
+		return slot, failure
+	}
+	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Condition != onelogv1.Condition_CONDITION_NONE {
+		return 0, NewMissingIdentityError()
+	}
+	return slot, nil
+}
+
+// ValidateContent is Validate for a request that may still lack its identity.
+func ValidateContent(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
+	if request.GetProbeShardId() != 0 {
+		return 0, NewInvalidError("probe_shard_id applies only to a stream")
+	}
 	if request.GetScan() != nil {
 		return validateScan(request)
 	}
@@ -124,7 +140,7 @@ func validateCondition(operation *onelogv1.Operation) *onelogv1.Error {
 }
 
 func validateWrite(request *onelogv1.Request) *onelogv1.Error {
-	session, idempotency, first := request.Session, request.Idempotency, request.Operations[0]
+	session, idempotency := request.Session, request.Idempotency
 	switch {
 	case request.Consistency != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE:
 		return NewInvalidError("consistency applies only to reads")
@@ -147,8 +163,6 @@ func validateWrite(request *onelogv1.Request) *onelogv1.Error {
 		if idempotency.RetentionMs > maxTTLMs {
 			return NewInvalidError("retention_ms %d exceeds the limit of %d (100 years)", idempotency.RetentionMs, maxTTLMs)
 		}
-	case len(request.Operations) > 1 || first.Type == Increment || first.Condition != onelogv1.Condition_CONDITION_NONE:
-		return NewMissingIdentityError()
 	}
 	return nil
 }

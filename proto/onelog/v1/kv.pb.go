@@ -662,7 +662,11 @@ type Request struct {
 	Session     *Session     `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
 	Idempotency *Idempotency `protobuf:"bytes,5,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
 	// For gets.
-	Consistency   Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=onelog.v1.Consistency" json:"consistency,omitempty"`
+	Consistency Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=onelog.v1.Consistency" json:"consistency,omitempty"`
+	// Stream only, instead of all of the above but id: asks whether the node
+	// leads this shard. It is applied, without results, if a majority confirms
+	// that. It is never forwarded.
+	ProbeShardId  uint32 `protobuf:"varint,7,opt,name=probe_shard_id,json=probeShardId,proto3" json:"probe_shard_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +741,13 @@ func (x *Request) GetConsistency() Consistency {
 		return x.Consistency
 	}
 	return Consistency_CONSISTENCY_LINEARIZABLE
+}
+
+func (x *Request) GetProbeShardId() uint32 {
+	if x != nil {
+		return x.ProbeShardId
+	}
+	return 0
 }
 
 type Error struct {
@@ -971,8 +982,9 @@ func (x *Response) GetMore() bool {
 }
 
 type RequestBatch struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16,384 requests with 65,536 operations in all.
+	Requests []*Request `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Answer ERROR_CODE_NOT_LEADER instead of forwarding.
 	DisableForwarding bool `protobuf:"varint,2,opt,name=disable_forwarding,json=disableForwarding,proto3" json:"disable_forwarding,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1024,8 +1036,11 @@ func (x *RequestBatch) GetDisableForwarding() bool {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// The node is stopping. Close the sending side, and the node answers all
+	// earlier requests before it ends the stream.
+	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1080,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 		return x.Responses
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -1554,7 +1576,9 @@ func (x *TransactRequest) GetSession() *Session {
 }
 
 type GetRoutingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits nodes and shards unless the routing's version is higher than this.
+	KnownVersion  uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1587,6 +1611,13 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
 	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetRoutingRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
 }
 
 type Routing struct {
@@ -1797,7 +1828,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vstart_after\x18\x02 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\"\x9d\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\"\xc3\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -1806,7 +1837,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x04scan\x18\x03 \x01(\v2\x16.onelog.v1.ScanRequestR\x04scan\x12,\n" +
 	"\asession\x18\x04 \x01(\v2\x12.onelog.v1.SessionR\asession\x128\n" +
 	"\vidempotency\x18\x05 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x128\n" +
-	"\vconsistency\x18\x06 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\"q\n" +
+	"\vconsistency\x18\x06 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12$\n" +
+	"\x0eprobe_shard_id\x18\a \x01(\rR\fprobeShardId\"q\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.onelog.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -1826,9 +1858,10 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x04more\x18\x06 \x01(\bR\x04more\"m\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
-	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\"B\n" +
+	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\"^\n" +
 	"\rResponseBatch\x121\n" +
-	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\"X\n" +
+	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"X\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +
@@ -1872,8 +1905,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"operations\x18\x01 \x03(\v2\x14.onelog.v1.OperationR\n" +
 	"operations\x128\n" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
-	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"\x13\n" +
-	"\x11GetRoutingRequest\"\xae\x02\n" +
+	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
+	"\x11GetRoutingRequest\x12#\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xae\x02\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +

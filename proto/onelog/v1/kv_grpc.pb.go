@@ -49,7 +49,9 @@ type KVClient interface {
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*Response, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*Response, error)
 	// Stream carries batches of requests. Each request gets one response with
-	// its id, in any order.
+	// its id, in any order. An empty batch is a ping, which the server answers
+	// at once with a batch that may be empty. With the metadata
+	// "onelog-cluster-id" (decimal), a node of another cluster refuses the stream.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 	// GetRouting returns what a client needs to send requests to leaders.
 	GetRouting(ctx context.Context, in *GetRoutingRequest, opts ...grpc.CallOption) (*Routing, error)
@@ -175,7 +177,9 @@ type KVServer interface {
 	Transact(context.Context, *TransactRequest) (*Response, error)
 	Scan(context.Context, *ScanRequest) (*Response, error)
 	// Stream carries batches of requests. Each request gets one response with
-	// its id, in any order.
+	// its id, in any order. An empty batch is a ping, which the server answers
+	// at once with a batch that may be empty. With the metadata
+	// "onelog-cluster-id" (decimal), a node of another cluster refuses the stream.
 	Stream(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	// GetRouting returns what a client needs to send requests to leaders.
 	GetRouting(context.Context, *GetRoutingRequest) (*Routing, error)

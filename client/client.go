@@ -1,0 +1,96 @@
+// Package client is the Go client of OneLog.
+//
+// A Client sends each request to its shard's leader, batches concurrent requests
+// per node, and gives every write an identity, so that it can retry through
+// timeouts, leader changes and restarts without applying a write twice.
+//
+// A write ends in one of four ways: a nil error (applied), [ErrConditionFailed],
+// [ErrNotApplied] or [ErrUnknown]. To learn the result after ErrUnknown or after
+// a crash of the caller, send the write with [WithIdempotencyKey] and repeat it.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/dorellpay/onelog/internal/router"
+	"github.com/dorellpay/onelog/internal/rpc"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Client is a connection to one cluster. It is safe for concurrent use, and
+// batches best when a process shares one.
+type Client struct {
+	router       *router.Router
+	dialer       rpc.Dialer
+	endpoints    []string
+	staleRouting chan struct{}
+	cancel       context.CancelFunc
+	group        sync.WaitGroup
+}
+
+// Stats counts a client's retries, refusals for overload, leader probes and
+// gRPC messages.
+type Stats = router.Stats
+
+// New fetches the cluster's routing. It fails once every endpoint has failed.
+// ctx bounds only this call.
+func New(ctx context.Context, config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no endpoints are configured")
+	}
+	if config.MaxOutstandingBytes < 0 {
+		return nil, fmt.Errorf("MaxOutstandingBytes %d is negative", config.MaxOutstandingBytes)
+	}
+	c := &Client{dialer: config.getDialer(), endpoints: config.Endpoints, staleRouting: make(chan struct{}, 1)}
+	routing, err := c.fetchRouting(ctx, c.endpoints)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the cluster: %w", err)
+	}
+	c.router = router.New(router.Config{
+		Dial:                c.dialer.Dial,
+		MaxOutstandingBytes: config.MaxOutstandingBytes,
+		OnStaleRouting:      c.requestRefresh,
+	}, routing)
+	var refreshContext context.Context
+	refreshContext, c.cancel = context.WithCancel(context.Background())
+	c.group.Go(func() { c.refreshRouting(refreshContext) })
+	return c, nil
+}
+
+// Close ends all unanswered requests, as not applied or unknown, and closes the
+// connections. It must not be called from a Submit callback.
+func (c *Client) Close() error {
+	c.cancel()
+	c.group.Wait()
+	c.router.Close()
+	return nil
+}
+
+// Do sends a request and waits for its response, which is never nil. It retries
+// until the result is definite or ctx ends.
+//
+// A write without an identity gets a session identity. It is retried for
+// 2 minutes, or until ctx's deadline if that is later, up to 55 minutes. A request
+// that nodes refuse for overload is retried at most 5 times, and only while such
+// retries stay under 10% of the client's successful requests.
+func (c *Client) Do(ctx context.Context, request *onelogv1.Request) *onelogv1.Response {
+	return c.router.Do(ctx, request)
+}
+
+// Submit is the asynchronous form of Do. It never blocks, and neither keeps nor
+// modifies request, which the caller may reuse at once.
+//
+// done is called exactly once and must not block. It may call Submit. It runs
+// before Submit returns if the request is invalid, ctx has ended or the client
+// is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms.
+func (c *Client) Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response)) {
+	c.router.Submit(ctx, request, done)
+}
+
+// GetStats returns the client's counters.
+func (c *Client) GetStats() Stats {
+	return c.router.GetStats()
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// hedgeDelay is how long an endpoint may be silent before the next is tried too.
+	hedgeDelay   = 200 * time.Millisecond
+	fetchTimeout = 10 * time.Second
+	// Routing and cluster time are refreshed when they seem stale, but at most
+	// every minRefreshInterval and at least every maxRefreshInterval.
+	minRefreshInterval = 500 * time.Millisecond
+	maxRefreshInterval = time.Minute
+)
+
+func (c *Client) requestRefresh() {
+	select {
+	case c.staleRouting <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) refreshRouting(ctx context.Context) {
+	for {
+		select {
+		case <-c.staleRouting:
+		case <-time.After(maxRefreshInterval - rand.N(maxRefreshInterval/4)):
+		case <-ctx.Done():
+			return
+		}
+		addresses := append(c.router.GetAddresses(), c.endpoints...)
+		slices.Sort(addresses)
+		// After a failure the current routing stays, and requests report errors.
+		if routing, err := c.fetchRouting(ctx, slices.Compact(addresses)); err == nil {
+			c.router.SetRouting(routing)
+		}
+		select {
+		case <-time.After(minRefreshInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// fetchRouting returns the first answer of the addresses, tried in random order.
+func (c *Client) fetchRouting(ctx context.Context, addresses []string) (*onelogv1.Routing, error) {
+	type result struct {
+		routing *onelogv1.Routing
+		err     error
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+
+	results, untried := make(chan result, len(addresses)), rand.Perm(len(addresses))
+	var failures []error
+	for len(failures) < len(addresses) {
+		var hedge <-chan time.Time
+		if len(untried) > 0 {
+			address := addresses[untried[0]]
+			untried, hedge = untried[1:], time.After(hedgeDelay)
+			group.Go(func() {
+				routing, err := c.fetchNodeRouting(ctx, address)
+				results <- result{routing, err}
+			})
+		}
+		select {
+		case <-hedge:
+		case result := <-results:
+			if result.err == nil {
+				return result.routing, nil
+			}
+			failures = append(failures, result.err)
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) fetchNodeRouting(ctx context.Context, address string) (*onelogv1.Routing, error) {
+	connection, err := c.dialer.Dial(address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	defer connection.Close()
+	query := new(onelogv1.GetRoutingRequest)
+	if c.router != nil {
+		query.KnownVersion = c.router.GetRoutingVersion()
+	}
+	routing, err := onelogv1.NewKVClient(connection).GetRouting(ctx, query)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %s", address, status.Convert(err).Message())
+	case c.router == nil && len(routing.Shards) == 0:
+		return nil, fmt.Errorf("%s: routing has no shards", address)
+	case c.router != nil && routing.ClusterId != c.router.GetClusterID():
+		return nil, fmt.Errorf("%s: cluster ID is %d, expected %d", address, routing.ClusterId, c.router.GetClusterID())
+	}
+	return routing, nil
+}

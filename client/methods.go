@@ -1,0 +1,162 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Record is the result of one operation, or one record of a scan.
+type Record struct {
+	Key string
+	// Value is set by a get or scan.
+	Value []byte
+	// Counter is set by an increment.
+	Counter int64
+	// Version grows with each change of the key. 0 means absent.
+	Version uint64
+	// ExpiresAt is set by a get or scan of a record with a TTL.
+	ExpiresAt time.Time
+}
+
+// newRecord copies the value, which would otherwise retain its whole batch.
+func newRecord(key string, result *onelogv1.Result) Record {
+	record := Record{Key: key, Value: bytes.Clone(result.Value), Counter: result.Counter, Version: result.Version}
+	if result.ExpiresAtMs != 0 {
+		record.ExpiresAt = time.UnixMilli(int64(result.ExpiresAtMs))
+	}
+	return record
+}
+
+// Get returns the record of key, or ErrNotFound. It takes WithConsistency.
+func (c *Client) Get(ctx context.Context, key string, options ...Option) (Record, error) {
+	record, err := c.executeOperation(ctx, Operation{kind: request.Get, key: key, options: options})
+	if err == nil && record.Version == 0 {
+		return Record{}, ErrNotFound
+	}
+	return record, err
+}
+
+// Put sets key and returns its new version. It takes WithTTL and one condition.
+func (c *Client) Put(ctx context.Context, key string, value []byte, options ...Option) (version uint64, err error) {
+	record, err := c.executeOperation(ctx, Put(key, value, options...))
+	return record.Version, err
+}
+
+// Delete removes key. Without a condition, an absent key is no error.
+func (c *Client) Delete(ctx context.Context, key string, options ...Option) error {
+	_, err := c.executeOperation(ctx, Delete(key, options...))
+	return err
+}
+
+// Increment adds delta to the counter at key, and returns the new Counter and
+// Version. An absent key counts as 0. It takes WithMin and WithMax.
+func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...Option) (Record, error) {
+	return c.executeOperation(ctx, Increment(key, delta, options...))
+}
+
+// CompareAndSet sets key to value if its value is expected, and returns the new
+// version. To compare versions, use Put with IfVersion.
+func (c *Client) CompareAndSet(ctx context.Context, key string, expected, value []byte, options ...Option) (version uint64, err error) {
+	return c.Put(ctx, key, value, append(slices.Clip(options), IfValue(expected))...)
+}
+
+func (c *Client) executeOperation(ctx context.Context, operation Operation) (Record, error) {
+	records, err := c.Transact(ctx, []Operation{operation})
+	if err != nil {
+		return Record{}, err
+	}
+	return records[0], nil
+}
+
+// Transact applies all operations or none, and returns one record for each. Their
+// keys must share a partition key. Later operations see earlier ones.
+func (c *Client) Transact(ctx context.Context, operations []Operation, options ...Option) ([]Record, error) {
+	message := &onelogv1.Request{Operations: make([]*onelogv1.Operation, len(operations))}
+	failure := applyOptions(options, message, nil)
+	for index := 0; index < len(operations) && failure == nil; index++ {
+		operation := operations[index]
+		message.Operations[index] = &onelogv1.Operation{Type: operation.kind, Key: []byte(operation.key), Value: operation.value, Delta: operation.delta}
+		failure = applyOptions(operation.options, message, message.Operations[index])
+	}
+	response, err := c.execute(ctx, message, failure)
+	if conditionError, ok := errors.AsType[*ConditionError](err); ok {
+		conditionError.Current.Key = operations[conditionError.Index].key
+	}
+	if err != nil {
+		return nil, err
+	}
+	records := make([]Record, len(operations))
+	for index, operation := range operations {
+		records[index] = newRecord(operation.key, response.Results[index])
+	}
+	return records, nil
+}
+
+// Page is one page of a scan.
+type Page struct {
+	Records []Record
+	// More is set if another page may follow.
+	More bool
+}
+
+// ScanPage returns, in key order, up to limit records whose keys have prefix and
+// are greater than startAfter. prefix must contain a complete partition key, as
+// "{acct:7}/hold/" does. A limit of 0 means 100. It takes WithConsistency.
+func (c *Client) ScanPage(ctx context.Context, prefix, startAfter string, limit uint32, options ...Option) (Page, error) {
+	message := &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Limit: limit}}
+	response, err := c.execute(ctx, message, applyOptions(options, message, nil))
+	if err != nil {
+		return Page{}, err
+	}
+	page := Page{Records: make([]Record, len(response.Results)), More: response.More}
+	for index, result := range response.Results {
+		page.Records[index] = newRecord(string(result.Key), result)
+	}
+	return page, nil
+}
+
+// scanPageLimit is the page size of Scan.
+const scanPageLimit = 1000
+
+// Scan iterates over all pages of ScanPage, and ends after an error. Each page
+// is consistent by itself, but writes may take effect between pages.
+func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for startAfter := ""; ; {
+			page, err := c.ScanPage(ctx, prefix, startAfter, scanPageLimit, options...)
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for _, record := range page.Records {
+				if !yield(record, nil) {
+					return
+				}
+				startAfter = record.Key
+			}
+			if !page.More {
+				return
+			}
+		}
+	}
+}
+
+// execute sends message, unless building it ended in failure.
+func (c *Client) execute(ctx context.Context, message *onelogv1.Request, failure *onelogv1.Error) (*onelogv1.Response, error) {
+	if failure != nil {
+		return nil, GetError(request.NewRefusal(0, failure))
+	}
+	response := c.Do(ctx, message)
+	err := GetError(response)
+	if requestError, ok := errors.AsType[*Error](err); ok && requestError.Code == onelogv1.ErrorCode_ERROR_CODE_TIMEOUT {
+		requestError.contextError = ctx.Err()
+	}
+	return response, err
+}

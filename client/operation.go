@@ -1,0 +1,153 @@
+package client
+
+import (
+	"time"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Operation is one step of a transaction.
+type Operation struct {
+	kind    onelogv1.OperationType
+	key     string
+	value   []byte
+	delta   int64
+	options []Option
+}
+
+// Get returns an operation that reads key. An absent key has version 0.
+func Get(key string) Operation {
+	return Operation{kind: request.Get, key: key}
+}
+
+// Put returns an operation that sets key. It takes WithTTL and one condition.
+func Put(key string, value []byte, options ...Option) Operation {
+	return Operation{kind: request.Put, key: key, value: value, options: options}
+}
+
+// Delete returns an operation that removes key. It takes one condition.
+func Delete(key string, options ...Option) Operation {
+	return Operation{kind: request.Delete, key: key, options: options}
+}
+
+// Increment returns an operation that adds delta to a counter. It takes WithMin
+// and WithMax.
+func Increment(key string, delta int64, options ...Option) Operation {
+	return Operation{kind: request.Increment, key: key, delta: delta, options: options}
+}
+
+// Option modifies an operation or a request. One that does not fit causes ErrInvalid.
+type Option struct {
+	// Exactly one function is set.
+	modifyOperation func(*onelogv1.Operation) *onelogv1.Error
+	modifyRequest   func(*onelogv1.Request) *onelogv1.Error
+}
+
+// IfAbsent requires that the key is absent.
+func IfAbsent() Option { return newCondition(onelogv1.Condition_CONDITION_ABSENT, 0, nil) }
+
+// IfPresent requires that the key is present.
+func IfPresent() Option { return newCondition(onelogv1.Condition_CONDITION_PRESENT, 0, nil) }
+
+// IfVersion requires that the key has this version. Version 0 means absent.
+func IfVersion(version uint64) Option {
+	return newCondition(onelogv1.Condition_CONDITION_VERSION, version, nil)
+}
+
+// IfValue requires that the key is present with this value.
+func IfValue(value []byte) Option { return newCondition(onelogv1.Condition_CONDITION_VALUE, 0, value) }
+
+func newCondition(condition onelogv1.Condition, version uint64, value []byte) Option {
+	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
+		if operation.Condition != onelogv1.Condition_CONDITION_NONE {
+			return request.NewInvalidError("an operation takes at most one condition")
+		}
+		operation.Condition, operation.ExpectedVersion, operation.ExpectedValue = condition, version, value
+		return nil
+	}}
+}
+
+// WithTTL makes the record of a put expire. ttl must be positive.
+func WithTTL(ttl time.Duration) Option {
+	return Option{modifyOperation: func(operation *onelogv1.Operation) (failure *onelogv1.Error) {
+		operation.TtlMs, failure = request.ConvertDuration("ttl", ttl)
+		return failure
+	}}
+}
+
+// WithMin fails an increment whose result would be below minimum.
+func WithMin(minimum int64) Option {
+	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
+		operation.Min = &minimum
+		return nil
+	}}
+}
+
+// WithMax fails an increment whose result would be above maximum.
+func WithMax(maximum int64) Option {
+	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
+		operation.Max = &maximum
+		return nil
+	}}
+}
+
+// WithIdempotencyKey identifies a write within its partition key for 24 hours.
+// A repeat, from any client, returns the first result and changes nothing.
+func WithIdempotencyKey(key string) Option {
+	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
+		message.Idempotency = &onelogv1.Idempotency{Key: []byte(key), RetentionMs: message.Idempotency.GetRetentionMs()}
+		return nil
+	}}
+}
+
+// WithRetention sets how long the idempotency key is kept.
+func WithRetention(retention time.Duration) Option {
+	return Option{modifyRequest: func(message *onelogv1.Request) (failure *onelogv1.Error) {
+		message.Idempotency = &onelogv1.Idempotency{Key: message.Idempotency.GetKey()}
+		message.Idempotency.RetentionMs, failure = request.ConvertDuration("retention", retention)
+		return failure
+	}}
+}
+
+// Consistency selects the replicas that may serve a read.
+type Consistency = onelogv1.Consistency
+
+const (
+	// Linearizable reads are served by the leader. This is the default.
+	Linearizable = onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
+	// Follower reads are linearizable, and served by any replica.
+	Follower = onelogv1.Consistency_CONSISTENCY_FOLLOWER
+	// Stale reads return the local state of any replica.
+	Stale = onelogv1.Consistency_CONSISTENCY_STALE
+)
+
+// WithConsistency sets the consistency of a read.
+func WithConsistency(consistency Consistency) Option {
+	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
+		if message.Scan != nil {
+			message.Scan.Consistency = consistency
+		} else {
+			message.Consistency = consistency
+		}
+		return nil
+	}}
+}
+
+// applyOptions applies options to message, and to operation if that is not nil.
+func applyOptions(options []Option, message *onelogv1.Request, operation *onelogv1.Operation) (failure *onelogv1.Error) {
+	for _, option := range options {
+		switch {
+		case option.modifyRequest != nil:
+			failure = option.modifyRequest(message)
+		case option.modifyOperation != nil && operation != nil:
+			failure = option.modifyOperation(operation)
+		default:
+			failure = request.NewInvalidError("a condition, bound or TTL is an option of an operation, not of a transaction or scan")
+		}
+		if failure != nil {
+			return failure
+		}
+	}
+	return nil
+}

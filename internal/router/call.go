@@ -1,0 +1,196 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// A session write is retried for minSessionLifetime, or until its context's
+	// deadline if that is later. sessionMargin covers the error of cluster time.
+	minSessionLifetime = 2 * time.Minute
+	maxSessionLifetime = request.MaxSessionLifetime - 5*time.Minute
+	sessionMargin      = 10 * time.Second
+	// maxSessionSize bounds the encoded session field of a request.
+	maxSessionSize = 44
+	// callOverhead estimates the memory of a call apart from its encoded request.
+	callOverhead = 512
+
+	immediateRetryCount   = 2
+	minRetryDelay         = 10 * time.Millisecond
+	maxRetryDelay         = 80 * time.Millisecond
+	maxOverloadRetryDelay = 640 * time.Millisecond
+	maxOverloadRetryCount = 5
+
+	// A retry after a refusal for overload costs retryCost, and a successful
+	// request earns 1. Such retries therefore add at most 10% to the load.
+	retryCost          = 10
+	initialRetryCredit = 20 * retryCost
+	maxRetryCredit     = 1000 * retryCost
+)
+
+var errSessionExpired = errors.New("session lifetime exceeded")
+
+// call is one request. All but state is constant or guarded by shard.mutex.
+type call struct {
+	ctx   context.Context
+	done  func(*onelogv1.Response)
+	shard *shard
+	// callerID is the request's own ID. Each attempt overrides it.
+	callerID uint64
+	// encoded is the request with its identity. It is constant after addCall.
+	encoded []byte
+
+	// state is twice the number of the current attempt, plus 1 once it is sent.
+	// A link sends only after changing it, so a withdrawn attempt is never sent.
+	state atomic.Uint64
+	// link has the current attempt. It is nil while the call waits.
+	link *link
+
+	previous, next *call
+	// sequence is the shard's next sequence number when the call was added.
+	sequence uint64
+	// expiresAt is 0 unless the router supplies the session.
+	expiresAt          time.Duration
+	startedAt, retryAt time.Duration
+	dispatchedAt       time.Duration
+
+	// response is the latest refusal, and finally the result.
+	response                    *onelogv1.Response
+	failureCount, overloadCount int32
+
+	isRead, acceptsFollower bool
+	// isRepeatable is false for a write without identity.
+	isRepeatable bool
+	// isUnknown is set once an attempt of a write may have taken effect.
+	isUnknown  bool
+	isFinished bool
+	// isProbe marks a leader query, which is in no list and is never retried.
+	isProbe, followsHint bool
+}
+
+// attempt is one transmission of a call. It is stale once the call withdraws it.
+type attempt struct {
+	call             *call
+	number           uint64
+	allowsForwarding bool
+}
+
+func (a attempt) markSent() bool  { return a.call.state.CompareAndSwap(2*a.number, 2*a.number+1) }
+func (a attempt) isCurrent() bool { return a.call.state.Load()/2 == a.number }
+
+func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response), now time.Duration) *call {
+	c := &call{ctx: ctx, done: done, callerID: message.Id, startedAt: now, isRead: request.IsRead(message)}
+	c.acceptsFollower = request.GetConsistency(message) != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
+	c.isRepeatable = c.isRead || request.HasIdentity(message)
+	size := message.SizeVT()
+	capacity := size
+	if !c.isRepeatable && !r.config.IsForwarder {
+		lifetime := minSessionLifetime
+		if deadline, ok := ctx.Deadline(); ok {
+			lifetime = min(max(deadline.Sub(r.startTime)-now, lifetime), maxSessionLifetime)
+		}
+		c.isRepeatable, c.expiresAt = true, now+lifetime
+		capacity += maxSessionSize
+	}
+	c.encoded = make([]byte, size, capacity)
+	// Marshaling into a buffer of the right size cannot fail.
+	_, _ = message.MarshalToSizedBufferVT(c.encoded)
+	return c
+}
+
+// appendSession adds the session field to the encoded request.
+func (c *call) appendSession(session *onelogv1.Session) {
+	size := session.SizeVT()
+	encoded := protowire.AppendVarint(protowire.AppendTag(c.encoded, rpc.RequestSessionField, protowire.BytesType), uint64(size))
+	c.encoded = encoded[:len(encoded)+size]
+	_, _ = session.MarshalToSizedBufferVT(c.encoded)
+}
+
+func (c *call) getCost() int64 { return int64(cap(c.encoded)) + callOverhead }
+
+// withdraw makes the current attempt stale, and reports whether it was sent.
+func (c *call) withdraw() (wasSent bool) {
+	c.link = nil
+	return c.state.Swap((c.state.Load()/2+1)*2)%2 == 1
+}
+
+// withdrawUnsent withdraws the current attempt only if it has not been sent.
+func (c *call) withdrawUnsent() bool {
+	state := c.state.Load()
+	if state%2 == 1 || !c.state.CompareAndSwap(state, state+2) {
+		return false
+	}
+	c.link = nil
+	return true
+}
+
+// withdrawUnanswered withdraws the current attempt without its response.
+func (c *call) withdrawUnanswered() {
+	if c.withdraw() && !c.isRead {
+		c.isUnknown = true
+	}
+}
+
+// getEndReason returns why the call may not continue, or nil.
+func (c *call) getEndReason(now time.Duration) error {
+	if err := c.ctx.Err(); err != nil {
+		return err
+	}
+	if c.expiresAt != 0 && now >= c.expiresAt {
+		return errSessionExpired
+	}
+	return nil
+}
+
+// getBackoff returns a delay that doubles with each failure, with jitter.
+func getBackoff(failureCount int32, limit time.Duration) time.Duration {
+	delay := min(minRetryDelay<<min(failureCount, 10), limit)
+	return delay/2 + rand.N(delay/2)
+}
+
+// KeepUnknown corrects the response to a write whose earlier attempt may have
+// taken effect. A refusal describes its own attempt only, so it stays unknown
+// unless the leader reached it after deduplication.
+func KeepUnknown(response *onelogv1.Response) {
+	switch response.GetError().GetCode() {
+	case onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH:
+	default:
+		if response.Outcome == request.NotApplied {
+			response.Outcome = request.Unknown
+		}
+	}
+}
+
+// deliverResponses runs the callbacks of finished calls.
+func deliverResponses(calls []*call) {
+	for _, c := range calls {
+		c.done(c.response)
+	}
+}
+
+// retryBudget limits retries after overload to a share of successful requests.
+type retryBudget struct{ credit atomic.Int64 }
+
+func (b *retryBudget) addSuccesses(count int) {
+	if b.credit.Load() < maxRetryCredit {
+		b.credit.Add(int64(count))
+	}
+}
+
+func (b *retryBudget) takeRetry() bool {
+	if b.credit.Load() < retryCost {
+		return false
+	}
+	b.credit.Add(-retryCost)
+	return true
+}

@@ -1,0 +1,157 @@
+package router
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// A node that has sent nothing for pingDelay while it owes a response is
+	// pinged. If it sends nothing for pingTimeout more, it is unusable.
+	pingDelay   = 100 * time.Millisecond
+	pingTimeout = 140 * time.Millisecond
+	// reconnectDelay separates a stream's failure from the next stream.
+	reconnectDelay = 100 * time.Millisecond
+)
+
+// link is the stream to one node. It connects on first use, and from then on
+// reconnects by itself. An unusable link gets no new attempts, which bounds its
+// queue. It becomes usable again with the next message from the node.
+type link struct {
+	router  *Router
+	nodeID  uint32
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	// unusableSince is 0 while the link is usable. pingedAt is 0 unless a ping
+	// is outstanding.
+	unusableSince, receivedAt, pingedAt, hastenedAt atomic.Int64
+	connection                                      atomic.Pointer[grpc.ClientConn]
+	failure                                         atomic.Pointer[error]
+
+	mutex sync.Mutex
+	// trigger is nil until the link has started.
+	trigger *rpc.BatchTrigger
+	queue   []attempt
+	// inFlight holds the attempts of the current stream, by request ID.
+	inFlight   map[uint64]attempt
+	nextID     uint64
+	needsPing  bool
+	isDraining bool
+}
+
+func newLink(router *Router, nodeID uint32, address string) *link {
+	l := &link{router: router, nodeID: nodeID, address: address}
+	l.ctx, l.cancel = context.WithCancel(router.ctx)
+	return l
+}
+
+// isUsable is false for a nil link.
+func (l *link) isUsable() bool {
+	return l != nil && l.unusableSince.Load() == 0
+}
+
+func (l *link) markUnusable(now time.Duration) {
+	l.unusableSince.CompareAndSwap(0, int64(now))
+}
+
+func (l *link) getDowntime(now time.Duration) time.Duration {
+	if since := l.unusableSince.Load(); since != 0 {
+		return now - time.Duration(since)
+	}
+	return 0
+}
+
+// retire ends the link to a node that left the routing.
+func (l *link) retire() {
+	l.markUnusable(l.router.getNow())
+	l.cancel()
+}
+
+func (l *link) getFailure() *onelogv1.Error {
+	return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d at %s: %v", l.nodeID, l.address, *l.failure.Load())
+}
+
+// enqueue is called with a shard's mutex held and the router open, so Close
+// cannot miss the goroutine that it starts.
+func (l *link) enqueue(a attempt) {
+	l.mutex.Lock()
+	if l.trigger == nil {
+		l.trigger = rpc.NewBatchTrigger()
+		l.router.group.Go(l.run)
+	}
+	l.queue = append(l.queue, a)
+	l.trigger.Update(len(l.queue), len(l.inFlight))
+	l.mutex.Unlock()
+}
+
+// checkLiveness is called while the started link owes a response.
+func (l *link) checkLiveness(now time.Duration) {
+	if pingedAt := time.Duration(l.pingedAt.Load()); pingedAt != 0 && now-pingedAt < pingTimeout ||
+		!l.isUsable() || now-time.Duration(l.receivedAt.Load()) < pingDelay {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pingedAt.CompareAndSwap(0, int64(now)) {
+		l.needsPing = true
+		l.trigger.Fire()
+	} else if now-time.Duration(l.pingedAt.Load()) >= pingTimeout {
+		l.markUnusable(now)
+	}
+}
+
+// hastenReconnection skips gRPC's backoff when a peer reports the node as leader.
+func (l *link) hastenReconnection(now time.Duration) {
+	previous := l.hastenedAt.Load()
+	if connection := l.connection.Load(); connection != nil &&
+		now-time.Duration(previous) >= reconnectDelay && l.hastenedAt.CompareAndSwap(previous, int64(now)) {
+		l.router.group.Go(connection.ResetConnectBackoff)
+	}
+}
+
+func (l *link) run() {
+	connection, err := l.router.config.Dial(l.address)
+	if err != nil {
+		l.failAttempts(err)
+		return
+	}
+	defer connection.Close()
+	l.connection.Store(connection)
+	// Only the first stream has attempts waiting for it, and must fail fast.
+	for waitsForReady := false; ; waitsForReady = true {
+		l.failAttempts(l.runStream(connection, waitsForReady))
+		select {
+		case <-time.After(reconnectDelay):
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// failAttempts returns all attempts to their shards after the stream has ended.
+func (l *link) failAttempts(err error) {
+	now := l.router.getNow()
+	l.failure.Store(&err)
+	l.markUnusable(now)
+	l.mutex.Lock()
+	attempts, inFlight := l.queue, l.inFlight
+	l.queue, l.inFlight, l.isDraining = nil, nil, false
+	l.trigger.Reset()
+	l.mutex.Unlock()
+	for _, a := range inFlight {
+		attempts = append(attempts, a)
+	}
+	for _, a := range attempts {
+		a.call.shard.handleResponse(a, l, nil, now)
+	}
+}

@@ -1,0 +1,252 @@
+package router
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// shard holds the unanswered calls of one shard and what is known of its leader.
+// Sequence numbers are per shard, so a shard without a quorum makes no other
+// shard keep results.
+type shard struct {
+	router *Router
+	id     uint32
+
+	mutex sync.Mutex
+	// The calls are in order of submission, and therefore of sequence number.
+	head, tail       *call
+	outstandingBytes int64
+	nextSequence     uint64
+	// isActive is set while the shard is in Router.activeShards or being swept.
+	isActive bool
+
+	// leader is nil while unknown.
+	leader *link
+	// relay forwards to a leader that is unreachable from here, until relayUntil.
+	relay      *link
+	relayUntil time.Duration
+
+	nextProbeAt time.Duration
+	probeCursor uint32
+}
+
+// addCall admits and dispatches a new call.
+func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
+	if err := c.ctx.Err(); err != nil {
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v", err)
+	}
+	r := s.router
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if failure := s.admit(c); failure != nil {
+		return failure
+	}
+	c.shard, c.previous, c.sequence = s, s.tail, s.nextSequence
+	if s.tail == nil {
+		s.head = c
+	} else {
+		s.tail.next = c
+	}
+	s.tail = c
+	if c.expiresAt != 0 {
+		s.nextSequence++
+		c.appendSession(&onelogv1.Session{
+			ClientId:        r.clientID,
+			Sequence:        c.sequence,
+			FirstUnanswered: s.head.sequence,
+			ExpiresAtMs:     uint64(r.clusterStartMs.Load() + (c.expiresAt + sessionMargin).Milliseconds()),
+		})
+	}
+	if !s.isActive {
+		s.isActive = true
+		r.activateShard(s)
+	}
+	s.dispatch(c, now)
+	return nil
+}
+
+// admit reserves the call's memory. Beyond MaxOutstandingBytes, only shards
+// below an equal share of it are admitted, so that stuck shards exclude no other.
+func (s *shard) admit(c *call) *onelogv1.Error {
+	r := s.router
+	if r.isClosed.Load() {
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
+	}
+	limit, total := r.config.MaxOutstandingBytes, r.outstandingBytes.Load()
+	if total >= limit && (total >= 2*limit || s.outstandingBytes*int64(len(r.shards)) >= limit) {
+		r.overloadCount.Add(1)
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "unanswered requests hold %d bytes, and the limit is %d", total, limit)
+	}
+	r.outstandingBytes.Add(c.getCost())
+	s.outstandingBytes += c.getCost()
+	return nil
+}
+
+// dispatch starts an attempt of a waiting call if there is a node to send it to.
+func (s *shard) dispatch(c *call, now time.Duration) {
+	if now < c.retryAt {
+		return
+	}
+	next := attempt{call: c, number: c.state.Load() / 2}
+	// A follower read alternates with the leader, which can always serve it.
+	if c.acceptsFollower && (c.failureCount%2 == 0 || !s.leader.isUsable()) {
+		table := s.router.table.Load()
+		c.link = table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), nil)
+	}
+	switch {
+	case c.link != nil:
+	case s.leader.isUsable():
+		c.link = s.leader
+	case s.relay.isUsable() && now < s.relayUntil:
+		c.link, next.allowsForwarding = s.relay, true
+	default:
+		s.probeReplicas(now, now-c.startedAt, true)
+		return
+	}
+	c.dispatchedAt = now
+	c.link.enqueue(next)
+}
+
+// handleResponse processes the end of an attempt. A nil response means that the
+// stream failed.
+func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Response, now time.Duration) {
+	c := a.call
+	s.mutex.Lock()
+	isFinished := false
+	switch {
+	case !a.isCurrent() || s.router.isClosed.Load():
+	case c.isProbe:
+		s.handleProbeResponse(c, source, response, now)
+	default:
+		if response == nil {
+			c.withdrawUnanswered()
+			response = request.NewRefusal(0, source.getFailure())
+		} else {
+			c.withdraw()
+		}
+		if isFinished = !s.retry(c, source, response, now); isFinished {
+			s.finish(c, response)
+		}
+	}
+	s.mutex.Unlock()
+	if isFinished {
+		c.done(response)
+	}
+}
+
+// retry schedules another attempt, unless response is the call's result.
+func (s *shard) retry(c *call, source *link, response *onelogv1.Response, now time.Duration) bool {
+	r := s.router
+	if !request.IsTransient(response) {
+		if response.GetError().GetCode() == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED {
+			r.reportStaleRouting()
+		}
+		return false
+	}
+	if response.Outcome != request.NotApplied && !c.isRead {
+		c.isUnknown = true
+	}
+	if c.isUnknown && !c.isRepeatable {
+		return false
+	}
+	if response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		r.overloadCount.Add(1)
+		// A write whose outcome is unknown still needs its result.
+		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || !r.retryBudget.takeRetry()) {
+			return false
+		}
+		c.retryAt = now + getBackoff(c.overloadCount, maxOverloadRetryDelay)
+		c.overloadCount++
+	} else {
+		s.handleRefusal(c, source, response.Error.LeaderNodeId)
+		if c.failureCount >= immediateRetryCount {
+			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
+		}
+		c.failureCount++
+	}
+	c.response = response
+	r.retryCount.Add(1)
+	s.dispatch(c, now)
+	return true
+}
+
+// handleRefusal updates the shard's leader after source could not serve a call.
+// A hint is followed unverified only for a call's first failures, so that two
+// nodes that name each other cause probes instead of a loop.
+func (s *shard) handleRefusal(c *call, source *link, hint uint32) {
+	if s.relay == source {
+		s.relay = nil
+	}
+	if s.leader != source {
+		return
+	}
+	s.leader = nil
+	if hint != 0 && hint != source.nodeID && c.failureCount < immediateRetryCount {
+		s.leader = s.router.findLink(hint)
+	}
+}
+
+// finish removes a call that has no current attempt, and sets its response.
+func (s *shard) finish(c *call, response *onelogv1.Response) {
+	if c.previous == nil {
+		s.head = c.next
+	} else {
+		c.previous.next = c.next
+	}
+	if c.next == nil {
+		s.tail = c.previous
+	} else {
+		c.next.previous = c.previous
+	}
+	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
+	s.outstandingBytes -= c.getCost()
+	s.router.outstandingBytes.Add(-c.getCost())
+
+	response.Id = c.callerID
+	if c.isUnknown {
+		KeepUnknown(response)
+	} else if c.isRead && response.Outcome == request.Unknown {
+		response.Outcome = request.NotApplied
+	}
+	// Byte fields alias one buffer per batch. An append must not overwrite it.
+	for _, result := range response.Results {
+		result.Key, result.Value = slices.Clip(result.Key), slices.Clip(result.Value)
+	}
+}
+
+// abandon finishes a call without a result. The caller delivers the response.
+func (s *shard) abandon(c *call, reason error) *call {
+	code := onelogv1.ErrorCode_ERROR_CODE_TIMEOUT
+	if errors.Is(reason, errClosed) {
+		code = onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	}
+	failure := request.NewError(code, "%v: shard %d has no reachable leader", reason, s.id)
+	if c.link != nil {
+		failure = request.NewError(code, "%v: no response for shard %d from node %d at %s", reason, s.id, c.link.nodeID, c.link.address)
+	}
+	if c.response != nil {
+		failure.Message += "; last error: " + c.response.Error.Message
+	}
+	c.withdrawUnanswered()
+	s.finish(c, request.NewRefusal(0, failure))
+	return c
+}
+
+// cancelCall ends a call whose context has ended, unless it has finished.
+func (s *shard) cancelCall(c *call) {
+	s.mutex.Lock()
+	wasFinished := c.isFinished
+	if !wasFinished {
+		s.abandon(c, c.ctx.Err())
+	}
+	s.mutex.Unlock()
+	if !wasFinished {
+		c.done(c.response)
+	}
+}

@@ -1,0 +1,106 @@
+package router
+
+import "time"
+
+const (
+	// sweepInterval is the resolution of all timeouts and backoffs. One periodic
+	// sweep replaces a timer per request.
+	sweepInterval = 20 * time.Millisecond
+	// slowCallDelay is when a call on a responsive node starts to cause probes.
+	slowCallDelay = 500 * time.Millisecond
+)
+
+func (r *Router) activateShard(s *shard) {
+	r.mutex.Lock()
+	r.activeShards = append(r.activeShards, s)
+	isFirst := len(r.activeShards) == 1
+	r.mutex.Unlock()
+	if isFirst {
+		select {
+		case r.activated <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// runSweeps sweeps the shards that have calls. An idle router does not wake.
+func (r *Router) runSweeps() {
+	timer := time.NewTimer(sweepInterval)
+	defer timer.Stop()
+	var shards []*shard
+	for {
+		if len(shards) == 0 {
+			select {
+			case <-r.activated:
+			case <-r.ctx.Done():
+				return
+			}
+		}
+		timer.Reset(sweepInterval)
+		select {
+		case <-timer.C:
+		case <-r.ctx.Done():
+			return
+		}
+		r.mutex.Lock()
+		shards = append(shards, r.activeShards...)
+		r.activeShards = r.activeShards[:0]
+		r.mutex.Unlock()
+
+		now, remaining := r.getNow(), shards[:0]
+		for _, s := range shards {
+			ended, isActive := s.sweep(now)
+			deliverResponses(ended)
+			if isActive {
+				remaining = append(remaining, s)
+			}
+		}
+		shards = remaining
+	}
+}
+
+// sweep ends expired calls, dispatches waiting ones and probes for slow ones.
+func (s *shard) sweep(now time.Duration) (ended []*call, isActive bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.router.isClosed.Load() {
+		return nil, false
+	}
+	for c, next := s.head, s.head; c != nil; c = next {
+		next = c.next
+		if reason := c.getEndReason(now); reason != nil {
+			ended = append(ended, s.abandon(c, reason))
+			continue
+		}
+		if c.link != nil {
+			s.checkAttempt(c, now)
+		}
+		if c.link == nil {
+			s.dispatch(c, now)
+		}
+	}
+	s.isActive = s.head != nil
+	return ended, s.isActive
+}
+
+// checkAttempt withdraws an attempt that another node can take over at no risk,
+// or else looks for another leader if the attempt is late.
+func (s *shard) checkAttempt(c *call, now time.Duration) {
+	waited := now - c.dispatchedAt
+	if waited >= pingDelay {
+		c.link.checkLiveness(now)
+	}
+	switch isUsable := c.link.isUsable(); {
+	case isUsable && waited < slowCallDelay:
+	case c.acceptsFollower && (!isUsable || c.failureCount == 0):
+		c.withdraw()
+		c.failureCount++
+		s.router.retryCount.Add(1)
+	case !isUsable && c.withdrawUnsent():
+	case c.link != s.leader && s.leader.isUsable() && c.isRepeatable && !c.acceptsFollower:
+		c.withdrawUnanswered()
+		s.router.retryCount.Add(1)
+	default:
+		s.probeReplicas(now, waited, !isUsable)
+	}
+}

@@ -1,0 +1,70 @@
+package rpc
+
+import "time"
+
+// The batching policy of request streams, in both directions. A gRPC message
+// costs as much CPU as about 15 requests, so messages must be shared under load.
+//
+// A batch is sent when it holds 1/batchDivisor of the stream's unanswered
+// requests. By Little's law it fills in 1/batchDivisor of the request latency,
+// whatever the rate, and a stream with fewer than 2*batchDivisor unanswered
+// requests never waits. See journal/client-batching.md.
+const (
+	batchDivisor = 4
+	// fullBatchCount is the size beyond which a larger batch saves little.
+	fullBatchCount = 64
+	maxBatchDelay  = time.Millisecond
+
+	// MaxBatchSize is the encoded size in bytes at which a batch is closed.
+	MaxBatchSize = 256 << 10
+)
+
+// ClusterIDHeader is the stream metadata that names the client's cluster.
+const ClusterIDHeader = "onelog-cluster-id"
+
+// BatchTrigger tells a stream's sender when to send what is queued. The mutex
+// of the queue must be held for Update and Reset.
+type BatchTrigger struct {
+	// Ready receives a value when the sender should take the queue.
+	Ready chan struct{}
+
+	timer             *time.Timer
+	isArmed, hasFired bool
+}
+
+// NewBatchTrigger returns a trigger for an empty queue.
+func NewBatchTrigger() *BatchTrigger {
+	return &BatchTrigger{Ready: make(chan struct{}, 1)}
+}
+
+// Update applies the policy after a change of the queue's length or of the
+// number of the stream's other unanswered requests.
+func (t *BatchTrigger) Update(queuedCount, pendingCount int) {
+	switch {
+	case t.hasFired || queuedCount == 0:
+	case queuedCount >= min(pendingCount/batchDivisor, fullBatchCount):
+		t.hasFired = true
+		t.Fire()
+	case t.timer == nil:
+		t.isArmed, t.timer = true, time.AfterFunc(maxBatchDelay, t.Fire)
+	case !t.isArmed:
+		t.isArmed = true
+		t.timer.Reset(maxBatchDelay)
+	}
+}
+
+// Fire wakes the sender now.
+func (t *BatchTrigger) Fire() {
+	select {
+	case t.Ready <- struct{}{}:
+	default:
+	}
+}
+
+// Reset records that the sender has taken the queue.
+func (t *BatchTrigger) Reset() {
+	if t.isArmed {
+		t.timer.Stop()
+	}
+	t.isArmed, t.hasFired = false, false
+}
