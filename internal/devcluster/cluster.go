@@ -1,0 +1,246 @@
+// Package devcluster runs a cluster of real server processes on one host, for
+// the dev command, tests, chaos runs and benchmarks.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/rpc"
+)
+
+const (
+	clusterName = "dev"
+	zoneCount   = 5
+	// startTimeout bounds the time until every shard has a leader.
+	startTimeout = 3 * time.Minute
+	// catchUpTimeout bounds how long Start then waits for lagging replicas. The
+	// cluster serves without them, and a rebuild can take arbitrarily long.
+	catchUpTimeout = 10 * time.Second
+)
+
+// Options configures Start.
+type Options struct {
+	// Binary is the path of onelog, or of a program with the same server command.
+	Binary string
+	// DataDirectory holds a data directory and a log file per node.
+	DataDirectory string
+	// A count of 0 means that of the existing data, or else the default.
+	NodeCount, ShardCount, ReplicaCount int
+	// BasePort is the first of three ports per node. 0 means that of the
+	// existing data, or else free ports.
+	BasePort int
+	// ServerArguments go to every node, and override the generated arguments.
+	ServerArguments []string
+	// GetNodeArguments, if set, returns further arguments for one node.
+	GetNodeArguments func(id uint32) []string
+	// Logger, if set, reports nodes that exit by themselves.
+	Logger *slog.Logger
+}
+
+// Cluster is a set of server processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	options     Options
+	dialer      rpc.Dialer
+	reservation net.Listener
+
+	mutex   sync.Mutex
+	shape   Shape
+	members []*member // indexed by node ID - 1
+	// published is true while the cluster file exists and must be kept current.
+	published bool
+}
+
+// Start creates or reopens a cluster, waits until every shard has a leader, and
+// writes the cluster file. ctx bounds only the start; the caller must call Stop.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if options.Binary == "" || options.DataDirectory == "" {
+		return nil, fmt.Errorf("binary %q and data directory %q must not be empty", options.Binary, options.DataDirectory)
+	}
+	var binaryErr, directoryErr error
+	options.Binary, binaryErr = filepath.Abs(options.Binary)
+	options.DataDirectory, directoryErr = filepath.Abs(options.DataDirectory)
+	if err := errors.Join(binaryErr, directoryErr); err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	c := &Cluster{options: options, dialer: rpc.Dialer{Network: network.TCP{}}}
+	if err := c.prepareDirectory(); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	if err := c.startNodes(ctx); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+// prepareDirectory changes nothing until the shape and the ports are valid. A
+// second cluster on the same directory therefore fails without effect.
+func (c *Cluster) prepareDirectory() error {
+	var err error
+	if c.shape, err = resolveShape(c.options); err != nil {
+		return err
+	}
+	if c.options.BasePort == 0 {
+		if c.shape.BasePort, c.reservation, err = reservePorts(c.shape); err != nil {
+			return err
+		}
+	}
+	if err := checkPorts(c.shape.BasePort, c.shape.NodeCount); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.options.DataDirectory, 0o755); err != nil {
+		return err
+	}
+	if err := os.Remove(c.GetFilePath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return writeShape(c.options.DataDirectory, c.shape)
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
+	ctx, cancelTimeout := context.WithTimeout(ctx, startTimeout)
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for range c.shape.NodeCount {
+		added, err := c.addMember()
+		if err != nil {
+			return err
+		}
+		go func() {
+			select {
+			case <-added.process.exited:
+				cancel(added.checkProcess())
+			case <-ctx.Done():
+			}
+		}()
+	}
+	if err := c.initializeOnce(ctx); err != nil {
+		if ctx.Err() != nil {
+			return fmt.Errorf("initialize the cluster: %w", context.Cause(ctx))
+		}
+		return err
+	}
+	if err := c.WaitLeaders(ctx); err != nil {
+		return err
+	}
+	catchUpContext, cancelCatchUp := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancelCatchUp()
+	if err := c.WaitReady(catchUpContext); err != nil {
+		if ctx.Err() != nil {
+			return err
+		}
+		c.options.Logger.Warn("some replicas are still catching up", "cause", err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.published = true
+	return c.updateFile()
+}
+
+func (c *Cluster) initializeOnce(ctx context.Context) error {
+	if c.shape.Initialized {
+		return nil
+	}
+	if err := c.waitListening(ctx); err != nil {
+		return err
+	}
+	_, err := cluster.Initialize(ctx, cluster.InitOptions{
+		Addresses:    c.GetEndpoints(),
+		ShardCount:   c.shape.ShardCount,
+		ReplicaCount: c.shape.ReplicaCount,
+		Dial:         c.dialer.Dial,
+	})
+	if err != nil {
+		return fmt.Errorf("initialize the cluster: %w", err)
+	}
+	c.shape.Initialized = true
+	return writeShape(c.options.DataDirectory, c.shape)
+}
+
+// AddNode starts one more empty node and waits until it listens. The caller
+// adds it to the topology, with "onelog node add" or the Admin service.
+func (c *Cluster) AddNode(ctx context.Context) (Node, error) {
+	added, err := c.addMember()
+	if err != nil {
+		return Node{}, err
+	}
+	return added.Node, c.waitListening(ctx)
+}
+
+// Stop terminates all nodes gracefully, kills those that exceed the stop
+// timeout, and removes the cluster file. It keeps the data.
+func (c *Cluster) Stop() error {
+	c.mutex.Lock()
+	var err error
+	if c.published {
+		c.published = false
+		if err = os.Remove(c.GetFilePath()); errors.Is(err, os.ErrNotExist) {
+			err = nil
+		}
+	}
+	members := slices.Clone(c.members)
+	c.mutex.Unlock()
+
+	var group sync.WaitGroup
+	for _, stopping := range members {
+		group.Go(func() {
+			if err := c.Terminate(stopping.ID); errors.Is(err, errStopTimeout) {
+				c.options.Logger.Warn("killed a node", "cause", err)
+			}
+			stopping.connection.Close()
+		})
+	}
+	group.Wait()
+	if c.reservation != nil {
+		c.reservation.Close()
+	}
+	return err
+}
+
+// GetShape returns the cluster's counts and ports.
+func (c *Cluster) GetShape() Shape {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.shape
+}
+
+// GetDialer returns the dialer for the nodes' client addresses.
+func (c *Cluster) GetDialer() rpc.Dialer { return c.dialer }
+
+// GetNodes returns all nodes in ID order, including stopped ones.
+func (c *Cluster) GetNodes() []Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.copyNodes()
+}
+
+func (c *Cluster) copyNodes() []Node {
+	nodes := make([]Node, len(c.members))
+	for index, member := range c.members {
+		nodes[index] = member.Node
+	}
+	return nodes
+}
+
+// GetEndpoints returns the client addresses of all nodes in ID order.
+func (c *Cluster) GetEndpoints() []string {
+	var endpoints []string
+	for _, node := range c.GetNodes() {
+		endpoints = append(endpoints, node.ClientAddress)
+	}
+	return endpoints
+}

@@ -1,0 +1,111 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// stopTimeout bounds a graceful stop.
+const stopTimeout = 30 * time.Second
+
+var errStopTimeout = fmt.Errorf("no exit within %s after SIGTERM", stopTimeout)
+
+// process is one run of a node.
+type process struct {
+	handle *os.Process
+	exited chan struct{}
+	// state and err describe the exit. They are valid once exited is closed.
+	state *os.ProcessState
+	err   error
+	// stopRequested distinguishes Kill and Terminate from any other exit.
+	stopRequested atomic.Bool
+	paused        atomic.Bool
+}
+
+// startProcess runs command and appends its output to logFile.
+func startProcess(command []string, logFile string) (*process, error) {
+	output, err := os.OpenFile(logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	child := exec.Command(command[0], command[1:]...)
+	child.Stdout, child.Stderr = output, output
+	child.SysProcAttr = newProcessAttributes()
+	p := &process{exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// Linux sends the parent-death signal when the forking thread ends.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := child.Start()
+		started <- err
+		if err == nil {
+			p.err = child.Wait()
+			p.state = child.ProcessState
+			close(p.exited)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	p.handle = child.Process
+	return p, nil
+}
+
+func (p *process) isRunning() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (p *process) sendStopSignal(signal syscall.Signal) error {
+	p.stopRequested.Store(true)
+	if err := p.handle.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) kill() error {
+	if err := p.sendStopSignal(syscall.SIGKILL); err != nil {
+		return err
+	}
+	<-p.exited
+	return nil
+}
+
+func (p *process) terminate() error {
+	if !p.isRunning() {
+		return nil
+	}
+	// A paused process handles SIGTERM only after SIGCONT.
+	if err := errors.Join(p.sendStopSignal(syscall.SIGTERM), p.sendStopSignal(syscall.SIGCONT)); err != nil {
+		return err
+	}
+	select {
+	case <-p.exited:
+		return p.err
+	case <-time.After(stopTimeout):
+		return errors.Join(errStopTimeout, p.kill())
+	}
+}
+
+func (p *process) pause() error {
+	p.paused.Store(true)
+	return p.handle.Signal(syscall.SIGSTOP)
+}
+
+func (p *process) resume() error {
+	p.paused.Store(false)
+	return p.handle.Signal(syscall.SIGCONT)
+}
