@@ -209,4 +209,3 @@ func RankShards(shards []ShardStatus, getScore func(ShardStatus) uint64) []Shard
 func formatState(enumName string) string {
 	return strings.ToLower(strings.TrimPrefix(enumName, "STATE_"))
 }
-

@@ -21,8 +21,8 @@ const (
 	MetadataReplicaCount = 5
 	// MaxReplicaCount is the highest number of replicas per shard.
 	MaxReplicaCount = 9
-	// MaxShardCount keeps a topology with a pending move of every shard within
-	// the limit of one value.
+	// MaxShardCount keeps a plan that moves every five-replica shard within the
+	// size limit of one value.
 	MaxShardCount = 20000
 )
 

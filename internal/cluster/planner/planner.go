@@ -1,6 +1,187 @@
-// Package planner decides what the controller does next.
+// Package planner decides what the controller does next. It is deterministic
+// and does no I/O.
+//
+// The caller works in rounds: it polls the nodes, then reads the plan
+// linearizably, and passes both to Update. That order means that the plan is at
+// least as new as every membership, so a member whose store ID differs from the
+// plan's is gone for good.
+//
+// Every action stays safe if it is delayed or comes from a deposed controller.
+// A membership change names the version that it was planned for, a voter with
+// an intact store is removed only from a membership whose other voters make up
+// a whole placement, and a replica is erased only with proof of its removal.
 package planner
 
-// BootstrapVersion is the version of the topology that init creates, and the
-// only one with which a node may bootstrap replicas.
-const BootstrapVersion = 1
+import (
+	"time"
+
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// BootstrapVersion is the version of the topology that init creates, and the
+	// only one with which a node may bootstrap replicas.
+	BootstrapVersion = 1
+	// MaxLearnersPerNode bounds the replicas that one node receives at a time.
+	MaxLearnersPerNode = 4
+	// maxActionsPerNode bounds the calls in flight to one node.
+	maxActionsPerNode = 16
+	// fullPollRounds is the period of polls with replicas in a settled cluster.
+	fullPollRounds = 15
+)
+
+// Poll is a GetStatus call and its result.
+type Poll struct {
+	// Node is the descriptor at the time of the request.
+	Node         *nodev1.NodeDescriptor
+	Round        uint64
+	OmitReplicas bool
+	// Status is nil if the call failed.
+	Status *nodev1.NodeStatus
+}
+
+type nodeState struct {
+	descriptor *nodev1.NodeDescriptor
+	// status is the latest result, nil if that failed or was not from this node.
+	status *nodev1.NodeStatus
+	// isCurrent is true if the descriptor's store ID has not changed since
+	// status was requested.
+	isCurrent bool
+	// full is the latest result with replicas, while the node serves.
+	full            Poll
+	topologyVersion uint64
+	// downSince is zero while the node serves.
+	downSince time.Time
+	damage    *damage
+	isPolling bool
+	// isBusy is true from a node-level action until it completes, or after
+	// Join and EraseStore until the next status.
+	isBusy      bool
+	awaitedPoll uint64
+	actionCount int
+}
+
+func (n *nodeState) isServing() bool { return n != nil && IsServing(n.descriptor, n.status) }
+
+// isActive excludes a node that is about to exit.
+func (n *nodeState) isActive() bool {
+	return n.isServing() && n.status.State == nodev1.NodeStatus_STATE_ACTIVE
+}
+
+// Planner holds one controller's view of the cluster. It is not safe for
+// concurrent use.
+type Planner struct {
+	replacementDelay time.Duration
+	plan             *adminv1.Plan
+	nodes            map[uint32]*nodeState
+	shards           []shardState
+	// unsettled lists the shards that may need an action, most urgent first.
+	unsettled       []uint32
+	round           uint64
+	nextFullRound   uint64
+	nextPublishTime time.Time
+}
+
+// New returns a planner that knows no node's status yet.
+func New(plan *adminv1.Plan, replacementDelay time.Duration) *Planner {
+	p := &Planner{
+		replacementDelay: replacementDelay,
+		nodes:            make(map[uint32]*nodeState),
+		shards:           make([]shardState, len(plan.Topology.Shards)),
+	}
+	p.setPlan(plan)
+	return p
+}
+
+// StartRound returns a poll for each node that has none in flight. Each must be
+// passed to Update or Discard once it has finished.
+func (p *Planner) StartRound() []Poll {
+	p.round++
+	isFull := p.round >= p.nextFullRound || len(p.unsettled) > 0
+	if isFull {
+		p.nextFullRound = p.round + fullPollRounds
+	}
+	var polls []Poll
+	for _, descriptor := range p.plan.Topology.Nodes {
+		if node := p.nodes[descriptor.Id]; !node.isPolling {
+			node.isPolling = true
+			polls = append(polls, Poll{Node: descriptor, Round: p.round, OmitReplicas: !isFull && node.full.Status != nil})
+		}
+	}
+	return polls
+}
+
+// Discard drops finished polls, after a failure to read the plan.
+func (p *Planner) Discard(polls []Poll) {
+	for _, poll := range polls {
+		if node := p.nodes[poll.Node.Id]; node != nil {
+			node.isPolling = false
+		}
+	}
+}
+
+// Update takes finished polls and a plan that was read after they finished. The
+// plan must not be modified afterwards.
+func (p *Planner) Update(plan *adminv1.Plan, polls []Poll, now time.Time) {
+	hasChanged := plan != p.plan
+	p.setPlan(plan)
+	p.Discard(polls)
+	for _, poll := range polls {
+		if node := p.nodes[poll.Node.Id]; node != nil && poll.Node.ClientAddress == node.descriptor.ClientAddress {
+			hasChanged = p.observe(node, poll, now) || hasChanged
+		}
+	}
+	if hasChanged {
+		p.updateShards()
+	}
+}
+
+func (p *Planner) setPlan(plan *adminv1.Plan) {
+	if plan == p.plan {
+		return
+	}
+	nodes := make(map[uint32]*nodeState, len(plan.Topology.Nodes))
+	for _, descriptor := range plan.Topology.Nodes {
+		node := p.nodes[descriptor.Id]
+		if node == nil {
+			node = &nodeState{}
+		} else if node.descriptor.ClientAddress != descriptor.ClientAddress {
+			node.status, node.full = nil, Poll{}
+		} else if node.descriptor.StoreId != descriptor.StoreId {
+			node.isCurrent = false
+		}
+		node.descriptor, nodes[descriptor.Id] = descriptor, node
+	}
+	p.plan, p.nodes = plan, nodes
+}
+
+// observe records a poll, and reports whether the shards need a new evaluation.
+func (p *Planner) observe(node *nodeState, poll Poll, now time.Time) bool {
+	previous := node.status
+	node.status, node.isCurrent = poll.Status, poll.Node.StoreId == node.descriptor.StoreId
+	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {
+		node.status = nil
+	}
+	node.topologyVersion = node.status.GetTopologyVersion()
+	if node.awaitedPoll != 0 && poll.Round >= node.awaitedPoll {
+		node.isBusy, node.awaitedPoll = false, 0
+	}
+	if node.isServing() {
+		if node.downSince = (time.Time{}); !poll.OmitReplicas {
+			node.full = poll
+		}
+	} else if node.full = (Poll{}); node.downSince.IsZero() {
+		node.downSince = now
+	}
+	p.trackDamage(node)
+	hasChanged := (previous == nil) != (node.status == nil) || previous.GetState() != node.status.GetState() ||
+		previous.GetNode().GetStoreId() != node.status.GetNode().GetStoreId()
+	if hasChanged || node.damage != nil {
+		p.nextFullRound = 0
+	}
+	return hasChanged || node.isServing() && !poll.OmitReplicas
+}
+
+// GetUnsettledCount returns the number of shards that differ from the plan.
+func (p *Planner) GetUnsettledCount() int { return len(p.unsettled) }

@@ -1,0 +1,84 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// publishDelayPerNode spaces out the publication of finished moves, because
+// every node receives and syncs each new topology.
+const publishDelayPerNode = 20 * time.Millisecond
+
+// Retarget replaces the plan's pending moves with those that its nodes call for.
+func Retarget(plan *adminv1.Plan) {
+	plan.Targets = make(map[uint32]*nodev1.Placement)
+	for id, target := range placement.Rebalance(plan.Topology) {
+		if !target.EqualVT(plan.Topology.Shards[id]) {
+			plan.Targets[uint32(id)] = target
+		}
+	}
+}
+
+// ProposePlan returns the plan that the latest statuses call for, or nil if the
+// current one stands. The caller commits it with compare-and-set, then calls Update.
+func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
+	descriptors, hasChanged, needsRetarget := p.proposeNodes(now)
+	var finished []uint32
+	if !now.Before(p.nextPublishTime) {
+		for id, target := range p.plan.Targets {
+			if p.hasVoters(&p.shards[id], target.NodeIds) {
+				finished = append(finished, id)
+			}
+		}
+	}
+	if !hasChanged && len(finished) == 0 {
+		return nil
+	}
+	p.nextPublishTime = now.Add(publishDelayPerNode * time.Duration(len(descriptors)))
+	plan := p.plan.CloneVT()
+	plan.Topology.Version++
+	plan.Topology.Nodes = descriptors
+	for _, id := range finished {
+		plan.Topology.Shards[id] = plan.Targets[id]
+		delete(plan.Targets, id)
+	}
+	if needsRetarget {
+		Retarget(plan)
+	}
+	return plan
+}
+
+func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescriptor, hasChanged, needsRetarget bool) {
+	descriptors = slices.Clone(p.plan.Topology.Nodes)
+	// When half of the nodes are down, the rest cannot be assumed to have room.
+	downCount := 0
+	for _, node := range p.nodes {
+		if !node.isServing() {
+			downCount++
+		}
+	}
+	for index, current := range descriptors {
+		node, next := p.nodes[current.Id], current.CloneVT()
+		state, reported := node.status.GetState(), node.status.GetNode()
+		isNewStore := node.status != nil && (state == nodev1.NodeStatus_STATE_EMPTY || state == nodev1.NodeStatus_STATE_DAMAGED)
+		if node.isCurrent && (isNewStore || node.isActive()) {
+			next.StoreId, next.PeerAddress, next.HttpAddress, next.Zone = reported.StoreId, reported.PeerAddress, reported.HttpAddress, reported.Zone
+		}
+		isOverdue := !node.downSince.IsZero() && now.Sub(node.downSince) >= p.replacementDelay
+		switch {
+		case current.State == nodev1.NodeDescriptor_STATE_DEAD && node.isActive():
+			next.State = nodev1.NodeDescriptor_STATE_ACTIVE
+		case current.State == nodev1.NodeDescriptor_STATE_ACTIVE && isOverdue && 2*downCount < len(descriptors):
+			next.State = nodev1.NodeDescriptor_STATE_DEAD
+		}
+		if !next.EqualVT(current) {
+			descriptors[index], hasChanged = next, true
+			needsRetarget = needsRetarget || next.State != current.State || next.Zone != current.Zone
+		}
+	}
+	return descriptors, hasChanged, needsRetarget
+}

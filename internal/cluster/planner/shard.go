@@ -1,0 +1,158 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// missingRounds is how long a running store must lack a voter's replica before
+// that voter counts as gone.
+const missingRounds = 3
+
+type shardState struct {
+	report ShardReport
+	// membership is the newest from any report or reply.
+	membership *nodev1.Membership
+	// leaderID is the presumed leader, or 0.
+	leaderID uint32
+	isBusy   bool
+	// addedNodeID is the subject of an AddLearner in flight, or 0.
+	addedNodeID uint32
+	// failureCount counts consecutive failed actions.
+	failureCount int
+	// missingReplicaID is a voter that its store has lacked since missingRound.
+	missingReplicaID, missingRound uint64
+}
+
+// updateShards merges the latest statuses and finds the unsettled shards.
+func (p *Planner) updateShards() {
+	statuses := make(map[uint32]*nodev1.NodeStatus, len(p.nodes))
+	oldestRound := uint64(math.MaxUint64)
+	for id, node := range p.nodes {
+		if node.full.Status != nil {
+			statuses[id], oldestRound = node.full.Status, min(oldestRound, node.full.Round)
+		}
+	}
+	var repairs, moves []uint32
+	for index, report := range MergeReports(p.plan.Topology, statuses) {
+		id, shard := uint32(index), &p.shards[index]
+		shard.report, shard.leaderID = report, report.Leader.NodeID
+		if report.Membership.GetVersion() > shard.membership.GetVersion() {
+			shard.membership = report.Membership
+		}
+		p.trackMissingReplica(shard)
+		published := p.plan.Topology.Shards[id].NodeIds
+		switch {
+		case !p.hasVoters(shard, published) || shard.missingReplicaID != 0:
+			repairs = append(repairs, id)
+		case p.plan.Targets[id] != nil || len(shard.membership.GetMembers()) != len(published) || slices.ContainsFunc(report.Replicas, shard.isRemoved):
+			moves = append(moves, id)
+		}
+	}
+	p.unsettled = slices.Concat(repairs, moves)
+	for _, node := range p.nodes {
+		if node.damage != nil {
+			node.damage.advanceBarriers(p.shards, oldestRound)
+		}
+	}
+}
+
+// trackMissingReplica finds a voter that was never created, as happens on a
+// node that missed the bootstrap. No leader sends a first snapshot to a voter.
+func (p *Planner) trackMissingReplica(shard *shardState) {
+	for _, member := range shard.membership.GetMembers() {
+		if node := p.nodes[member.NodeId]; !member.Learner && node.isActive() && node.full.Status != nil && shard.report.FindReplica(member) == nil {
+			if shard.missingReplicaID != member.ReplicaId {
+				shard.missingReplicaID, shard.missingRound = member.ReplicaId, p.round
+			}
+			return
+		}
+	}
+	shard.missingReplicaID = 0
+}
+
+// isRemoved reports whether the membership proves the removal of a replica.
+func (s *shardState) isRemoved(replica Replica) bool {
+	return replica.Status.ReplicaId < s.membership.GetNextReplicaId() &&
+		FindMember(s.membership, replica.NodeID).GetReplicaId() != replica.Status.ReplicaId
+}
+
+// isGone reports whether a member will never take part in Raft again.
+func (p *Planner) isGone(shard *shardState, member *nodev1.Member) bool {
+	node := p.nodes[member.NodeId]
+	return node == nil || member.StoreId != node.descriptor.StoreId ||
+		node.damage != nil && node.damage.storeID == member.StoreId ||
+		member.ReplicaId == shard.missingReplicaID && node.full.Round >= shard.missingRound+missingRounds
+}
+
+// hasVoters reports whether each of the nodes has a voter that is not gone.
+func (p *Planner) hasVoters(shard *shardState, nodeIDs []uint32) bool {
+	for _, nodeID := range nodeIDs {
+		if member := FindMember(shard.membership, nodeID); member == nil || member.Learner || p.isGone(shard, member) {
+			return false
+		}
+	}
+	return true
+}
+
+// planShard returns the next step of one shard: erase removed replicas, remove
+// gone members, promote, add, and only then remove healthy voters.
+func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bool) {
+	shard := &p.shards[id]
+	for _, replica := range shard.report.Replicas {
+		if shard.isRemoved(replica) && p.nodes[replica.NodeID].isActive() {
+			return Action{Kind: EraseReplica, Recipient: p.nodes[replica.NodeID].descriptor, NodeID: replica.NodeID}, true
+		}
+	}
+	leader := p.nodes[shard.leaderID]
+	if !leader.isServing() {
+		return Action{}, false
+	}
+	ask := func(kind Kind, nodeID uint32) (Action, bool) {
+		return Action{Kind: kind, Recipient: leader.descriptor, NodeID: nodeID}, true
+	}
+	published := p.plan.Topology.Shards[id].NodeIds
+	desired := published
+	if target := p.plan.Targets[id]; target != nil {
+		desired = target.NodeIds
+	}
+	members := shard.membership.GetMembers()
+	for _, member := range members {
+		if p.isGone(shard, member) || member.Learner && !slices.Contains(desired, member.NodeId) {
+			return ask(RemoveMember, member.NodeId)
+		}
+	}
+	for _, member := range members {
+		if member.Learner && p.nodes[member.NodeId].isActive() {
+			return ask(Promote, member.NodeId)
+		}
+	}
+	for _, nodeID := range desired {
+		node := p.nodes[nodeID]
+		if FindMember(shard.membership, nodeID) == nil && node.isActive() && learnerCounts[nodeID] < MaxLearnersPerNode {
+			return ask(AddLearner, nodeID)
+		}
+	}
+	if !p.hasVoters(shard, desired) {
+		return Action{}, false
+	}
+	// Clients route to the published nodes, so those stay until the target
+	// replaces them. A running voter stays while a desired one is down.
+	isAvailable := !slices.ContainsFunc(desired, func(nodeID uint32) bool { return !p.nodes[nodeID].isActive() })
+	leaderIsSurplus := false
+	for _, member := range members {
+		if slices.Contains(desired, member.NodeId) || slices.Contains(published, member.NodeId) || !isAvailable && p.nodes[member.NodeId].isServing() {
+			continue
+		}
+		if member.NodeId != shard.leaderID {
+			return ask(RemoveMember, member.NodeId)
+		}
+		leaderIsSurplus = true
+	}
+	if leaderIsSurplus {
+		return ask(TransferLeadership, desired[shard.failureCount%len(desired)])
+	}
+	return Action{}, false
+}

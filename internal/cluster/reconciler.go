@@ -1,0 +1,226 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// pollInterval is the duration of a round.
+	pollInterval = time.Second
+	// pollWait is how long a round waits for slow nodes. A later answer counts
+	// in a later round.
+	pollWait = 200 * time.Millisecond
+	// planningDelay batches the actions that finish together into one planning pass.
+	planningDelay = 2 * time.Millisecond
+	// retryStep and maxRetryDelay shape the delay after a failed action. It
+	// grows linearly, so a promotion follows the end of a snapshot closely.
+	retryStep     = 5 * time.Millisecond
+	maxRetryDelay = time.Second
+	// failuresPerWarning is the number of consecutive failures of one shard's
+	// actions, about a minute's worth, that is logged as a warning.
+	failuresPerWarning = 150
+)
+
+type actionResult struct {
+	action     planner.Action
+	membership *nodev1.Membership
+	err        error
+}
+
+// reconciler performs the I/O of a planner during one period of leadership. One
+// goroutine owns the planner; each poll and action has a goroutine of its own.
+type reconciler struct {
+	*Controller
+	connections *Connections
+	tasks       *sync.WaitGroup
+	planner     *planner.Planner
+	stored      storedPlan
+	// isConfirmed is true while the latest access to the plan succeeded.
+	isConfirmed   bool
+	finishedPolls []planner.Poll
+	pollResults   chan planner.Poll
+	actionResults chan actionResult
+}
+
+func newReconciler(controller *Controller, connections *Connections, tasks *sync.WaitGroup, stored storedPlan) *reconciler {
+	return &reconciler{
+		Controller:    controller,
+		connections:   connections,
+		tasks:         tasks,
+		planner:       planner.New(stored.plan, controller.config.ReplacementDelay),
+		stored:        stored,
+		pollResults:   make(chan planner.Poll),
+		actionResults: make(chan actionResult),
+	}
+}
+
+func (r *reconciler) run(ctx context.Context) {
+	var (
+		nextRound        = time.After(0)
+		update, planning <-chan time.Time
+		round            uint64
+		awaitedCount     int
+	)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-nextRound:
+			if !r.config.Node.IsMetadataLeader() {
+				return
+			}
+			nextRound, update = time.After(pollInterval), time.After(pollWait)
+			polls := r.planner.StartRound()
+			awaitedCount = len(polls)
+			for _, poll := range polls {
+				round = poll.Round
+				r.tasks.Go(func() { r.poll(ctx, poll) })
+			}
+		case poll := <-r.pollResults:
+			r.finishedPolls = append(r.finishedPolls, poll)
+			if poll.Round == round && update != nil {
+				if awaitedCount--; awaitedCount == 0 {
+					update = time.After(0)
+				}
+			}
+		case <-update:
+			update = nil
+			err := r.updatePlan(ctx)
+			if r.isConfirmed = err == nil; err != nil && ctx.Err() == nil {
+				r.config.Logger.Warn("cannot update the cluster plan", "error", err)
+			}
+			r.unsettledShards.Set(float64(r.planner.GetUnsettledCount()))
+			r.startActions(ctx)
+		case result := <-r.actionResults:
+			r.planner.FinishAction(result.action, result.membership, result.err == nil)
+			if planning == nil {
+				planning = time.After(planningDelay)
+			}
+		case <-planning:
+			planning = nil
+			r.startActions(ctx)
+		}
+	}
+}
+
+func (r *reconciler) poll(ctx context.Context, poll planner.Poll) {
+	poll.Status, _ = r.connections.getStatus(ctx, poll.Node.ClientAddress, poll.OmitReplicas)
+	select {
+	case r.pollResults <- poll:
+	case <-ctx.Done():
+	}
+}
+
+// updatePlan reads the plan after the polls have finished, as the planner
+// requires, and commits the changes that they call for.
+func (r *reconciler) updatePlan(ctx context.Context) error {
+	polls := r.finishedPolls
+	r.finishedPolls = nil
+	stored, err := r.metadata.loadPlan(ctx, r.stored)
+	if err != nil {
+		r.planner.Discard(polls)
+		return err
+	}
+	r.stored = stored
+	r.planner.Update(stored.plan, polls, time.Now())
+	proposed := r.planner.ProposePlan(time.Now())
+	if proposed == nil {
+		return nil
+	}
+	if r.stored, err = r.metadata.storePlan(ctx, proposed, stored.version); err != nil {
+		return err
+	}
+	for index, node := range proposed.Topology.Nodes {
+		if !node.EqualVT(stored.plan.Topology.Nodes[index]) {
+			r.config.Logger.Info("updated node", "node", node.Id, "state", formatState(node.State.String()), "store", node.StoreId,
+				"peer_address", node.PeerAddress, "zone", node.Zone, "pending_moves", len(proposed.Targets))
+		}
+	}
+	r.planner.Update(proposed, nil, time.Now())
+	return nil
+}
+
+func (r *reconciler) startActions(ctx context.Context) {
+	if !r.isConfirmed {
+		return
+	}
+	for _, action := range r.planner.StartActions() {
+		r.tasks.Go(func() {
+			result := actionResult{action: action}
+			result.membership, result.err = executeAction(ctx, r.connections, action)
+			if ctx.Err() != nil {
+				return
+			}
+			r.recordResult(ctx, result)
+			if result.err != nil || action.Kind == planner.TransferLeadership {
+				_ = Sleep(ctx, min(maxRetryDelay, retryStep*time.Duration(action.FailureCount+1)))
+			}
+			select {
+			case r.actionResults <- result:
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+func (r *reconciler) recordResult(ctx context.Context, result actionResult) {
+	action, level := result.action, slog.LevelDebug
+	attributes := []slog.Attr{slog.String("action", string(action.Kind)), slog.Uint64("node", uint64(action.NodeID))}
+	if !action.Kind.IsNodeAction() {
+		attributes = append(attributes, slog.Uint64("shard", uint64(action.ShardID)))
+	}
+	if result.err != nil {
+		if action.Kind.IsNodeAction() || (action.FailureCount+1)%failuresPerWarning == 0 {
+			level = slog.LevelWarn
+		}
+		r.config.Logger.LogAttrs(ctx, level, "controller action failed", append(attributes, slog.Any("error", result.err))...)
+		return
+	}
+	if action.Kind == planner.Join || action.Kind == planner.EraseStore {
+		level = slog.LevelInfo
+	}
+	r.actionCount.WithLabelValues(string(action.Kind)).Inc()
+	r.config.Logger.LogAttrs(ctx, level, "controller action completed", attributes...)
+}
+
+// executeAction makes the call, and returns the reply of a membership change.
+func executeAction(ctx context.Context, connections *Connections, action planner.Action) (membership *nodev1.Membership, err error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	node := connections.GetNode(action.Recipient.ClientAddress)
+	changeMembership := func(change nodev1.ChangeMembershipRequest_Action) (*nodev1.Membership, error) {
+		return node.ChangeMembership(ctx, &nodev1.ChangeMembershipRequest{
+			ShardId: action.ShardID, ExpectedVersion: action.Membership.Version, Action: change, NodeId: action.NodeID, StoreId: action.StoreID,
+		})
+	}
+	switch action.Kind {
+	case planner.AddLearner:
+		return changeMembership(nodev1.ChangeMembershipRequest_ACTION_ADD_LEARNER)
+	case planner.Promote:
+		return changeMembership(nodev1.ChangeMembershipRequest_ACTION_PROMOTE)
+	case planner.RemoveMember:
+		return changeMembership(nodev1.ChangeMembershipRequest_ACTION_REMOVE)
+	case planner.TransferLeadership:
+		_, err = node.TransferLeadership(ctx, &nodev1.TransferLeadershipRequest{ShardId: action.ShardID, NodeId: action.NodeID})
+	case planner.EraseReplica:
+		_, err = node.EraseReplica(ctx, &nodev1.EraseReplicaRequest{ShardId: action.ShardID, Membership: action.Membership, ClusterId: action.Topology.ClusterId})
+	case planner.Join:
+		// With the first topology, this completes an interrupted Initialize.
+		bootstrap := action.Topology.Version == planner.BootstrapVersion
+		_, err = node.Join(ctx, &nodev1.JoinRequest{Topology: action.Topology, NodeId: action.NodeID, Bootstrap: bootstrap})
+	case planner.SetTopology:
+		_, err = node.SetTopology(ctx, action.Topology)
+	case planner.EraseStore:
+		_, err = node.EraseStore(ctx, &nodev1.EraseStoreRequest{StoreId: action.StoreID})
+	default:
+		panic(fmt.Sprintf("unknown action %q", action.Kind))
+	}
+	return nil, err
+}

@@ -1,0 +1,179 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// checksumTimeout bounds one replica's throttled checksum of one shard.
+const checksumTimeout = 30 * time.Minute
+
+// Verdict is the result of comparing one shard's replicas.
+type Verdict string
+
+// The verdicts.
+const (
+	VerdictConsistent Verdict = "consistent"
+	VerdictDivergent  Verdict = "divergent"
+	// VerdictIncomplete: some voter gave no checksum, and the others agree.
+	VerdictIncomplete Verdict = "incomplete"
+)
+
+// ReplicaChecksum is one voter's part of a Verification.
+type ReplicaChecksum struct {
+	NodeID      uint32 `json:"node_id"`
+	ReplicaID   uint64 `json:"replica_id"`
+	Checksum    string `json:"checksum,omitempty"`
+	RecordCount uint64 `json:"record_count"`
+	// Divergent is true if a majority of the voters agrees on another checksum.
+	Divergent bool `json:"divergent,omitempty"`
+	// Removed is true once the divergent replica has left the membership. The
+	// controller then copies a new one.
+	Removed bool   `json:"removed,omitempty"`
+	Error   string `json:"error,omitempty"`
+}
+
+// Verification is the comparison of one shard's voters at one log index.
+type Verification struct {
+	ShardID  uint32            `json:"shard_id"`
+	Index    uint64            `json:"index"`
+	Verdict  Verdict           `json:"verdict"`
+	Replicas []ReplicaChecksum `json:"replicas"`
+	Error    string            `json:"error,omitempty"`
+}
+
+// VerifyShard compares the checksums of a shard's voters, and removes those
+// that differ from a majority. Without a majority it removes nothing.
+func (c *Client) VerifyShard(ctx context.Context, shardID uint32) Verification {
+	// A move, snapshot or restart loses a replica's checksum, so try twice.
+	result := c.compareReplicas(ctx, shardID)
+	if result.Verdict == VerdictIncomplete && result.Error == "" {
+		result = c.compareReplicas(ctx, shardID)
+	}
+	for index := range result.Replicas {
+		if replica := &result.Replicas[index]; replica.Divergent {
+			err := c.removeReplica(ctx, shardID, replica, result.Replicas)
+			if replica.Removed = err == nil; err != nil {
+				replica.Error = err.Error()
+			}
+		}
+	}
+	return result
+}
+
+func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verification {
+	result := Verification{ShardID: shardID, Verdict: VerdictIncomplete}
+	err := c.callWithMembership(ctx, shardID, func(ctx context.Context, leader nodev1.NodeClient, replica *nodev1.ReplicaStatus) error {
+		started, err := leader.StartChecksum(ctx, &nodev1.ShardRequest{ShardId: shardID})
+		result.Index, result.Replicas = started.GetIndex(), nil
+		for _, member := range replica.Membership.GetMembers() {
+			if !member.Learner {
+				result.Replicas = append(result.Replicas, ReplicaChecksum{NodeID: member.NodeId, ReplicaID: member.ReplicaId})
+			}
+		}
+		return err
+	})
+	if err != nil {
+		result.Error = err.Error()
+		return result
+	}
+	_ = runAll(len(result.Replicas), func(index int) error {
+		replica := &result.Replicas[index]
+		if checksum, err := c.getChecksum(ctx, replica.NodeID, shardID, result.Index); err != nil {
+			replica.Error = err.Error()
+		} else {
+			replica.Checksum, replica.RecordCount = fmt.Sprintf("%016x", checksum.Checksum), checksum.RecordCount
+		}
+		return nil
+	})
+	result.Verdict = judgeReplicas(result.Replicas)
+	return result
+}
+
+func (c *Client) getChecksum(ctx context.Context, nodeID, shardID uint32, index uint64) (*nodev1.Checksum, error) {
+	topology := c.GetTopology()
+	descriptor := planner.FindNode(topology, nodeID)
+	if descriptor == nil {
+		return nil, fmt.Errorf("node %d is not in topology version %d", nodeID, topology.Version)
+	}
+	if err := c.checkNode(ctx, topology, descriptor); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
+	defer cancel()
+	return c.GetNode(descriptor.ClientAddress).GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: shardID, Index: index})
+}
+
+// judgeReplicas marks the replicas that differ from a majority.
+func judgeReplicas(replicas []ReplicaChecksum) Verdict {
+	counts := make(map[string]int)
+	for _, replica := range replicas {
+		if replica.Checksum != "" {
+			counts[replica.Checksum]++
+		}
+	}
+	for checksum, count := range counts {
+		if count == len(replicas) {
+			return VerdictConsistent
+		}
+		if 2*count > len(replicas) {
+			for index, replica := range replicas {
+				replicas[index].Divergent = replica.Checksum != "" && replica.Checksum != checksum
+			}
+		}
+	}
+	if len(counts) > 1 {
+		return VerdictDivergent
+	}
+	return VerdictIncomplete
+}
+
+// removeReplica commits the removal of a divergent replica. If that replica
+// leads, leadership first moves to one of the majority.
+func (c *Client) removeReplica(ctx context.Context, shardID uint32, divergent *ReplicaChecksum, replicas []ReplicaChecksum) error {
+	successor := replicas[slices.IndexFunc(replicas, func(replica ReplicaChecksum) bool { return !replica.Divergent && replica.Checksum != "" })]
+	return c.callWithMembership(ctx, shardID, func(ctx context.Context, leader nodev1.NodeClient, replica *nodev1.ReplicaStatus) error {
+		if planner.FindMember(replica.Membership, divergent.NodeID).GetReplicaId() != divergent.ReplicaID {
+			return nil
+		}
+		request := &nodev1.ChangeMembershipRequest{
+			ShardId: shardID, ExpectedVersion: replica.Membership.Version, Action: nodev1.ChangeMembershipRequest_ACTION_REMOVE, NodeId: divergent.NodeID,
+		}
+		if replica.ReplicaId == divergent.ReplicaID {
+			if _, err := leader.TransferLeadership(ctx, &nodev1.TransferLeadershipRequest{ShardId: shardID, NodeId: successor.NodeID}); err != nil {
+				return err
+			}
+			// A preferred leader takes leadership back, so the removal must follow at once.
+			if err := Sleep(ctx, 20*time.Millisecond); err != nil {
+				return err
+			}
+			leader = c.GetNode(planner.FindNode(c.GetTopology(), successor.NodeID).GetClientAddress())
+		}
+		_, err := leader.ChangeMembership(ctx, request)
+		return err
+	})
+}
+
+// callWithMembership is CallLeader for a call that needs the leader's status.
+func (c *Client) callWithMembership(ctx context.Context, shardID uint32, call func(context.Context, nodev1.NodeClient, *nodev1.ReplicaStatus) error) error {
+	return c.CallLeader(ctx, shardID, func(address string) error {
+		nodeStatus, err := c.getStatus(ctx, address, false)
+		if err != nil {
+			return err
+		}
+		for _, replica := range nodeStatus.Replicas {
+			if replica.ShardId == shardID && replica.IsLeader {
+				ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+				defer cancel()
+				return call(ctx, c.GetNode(address), replica)
+			}
+		}
+		return errors.New("not the leader")
+	})
+}
