@@ -32,7 +32,11 @@ func WriteFile(fs FS, path string, version uint32, payload []byte) error {
 	data = append(data, payload...)
 	binary.LittleEndian.PutUint32(data[4:], version)
 	binary.LittleEndian.PutUint32(data, UpdateChecksum(0, data[4:]))
+	return ReplaceFile(fs, path, data)
+}
 
+// ReplaceFile is WriteFile for data that has its own checksum and version.
+func ReplaceFile(fs FS, path string, data []byte) error {
 	temporaryPath := path + TemporarySuffix
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -45,6 +49,7 @@ func WriteFile(fs FS, path string, version uint32, payload []byte) error {
 		err = fs.Rename(temporaryPath, path)
 	}
 	if err != nil {
+		_ = fs.Remove(temporaryPath) // This only frees space; the next call replaces the file.
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(fs, fs.PathDir(path))

@@ -1,0 +1,175 @@
+package logstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// queue passes submissions to the writer and its progress back. Callers bound
+// its size with GetPendingBytes.
+type queue struct {
+	durableTicket atomic.Uint64
+	pendingBytes  atomic.Int64
+	wake          chan struct{}
+
+	mutex      sync.Mutex
+	pending    Batch
+	lastTicket uint64
+	// The times of the first submission in pending, and in what the writer took.
+	pendingSince, writingSince time.Time
+	nodeState                  []byte
+	hasNodeState               bool
+	// progress is closed when durableTicket grows. It is nil without waiters.
+	progress chan struct{}
+	// writerSpaceError is set while the writer waits for disk space.
+	writerSpaceError error
+	isStopped        bool
+}
+
+// Submit queues the batch's records and empties the batch. It never waits for
+// I/O. Tickets increase from 1 and become durable in order; an empty batch gets
+// the last ticket. A crash keeps a prefix of the records that are not durable.
+func (s *Store) Submit(batch *Batch) (ticket uint64) {
+	q := &s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if batch.IsEmpty() {
+		return q.lastTicket
+	}
+	q.lastTicket++
+	q.pendingBytes.Add(int64(len(batch.bodies) + len(batch.records)*typicalRecordHeaderSize))
+	if q.pendingSince.IsZero() {
+		q.pendingSince = time.Now()
+		signal(q.wake)
+	}
+	if !q.isStopped {
+		batch.records[len(batch.records)-1].ticket = q.lastTicket
+		q.pending.records = append(q.pending.records, batch.records...)
+		q.pending.bodies = append(q.pending.bodies, batch.bodies...)
+	}
+	batch.clear()
+	return q.lastTicket
+}
+
+// SetNodeState replaces an opaque value of under 64 KiB. It is written with the
+// next submission, or alone within 100 ms, and does not advance the position.
+func (s *Store) SetNodeState(state []byte) {
+	q := &s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.nodeState, q.hasNodeState = bytes.Clone(state), true
+	signal(q.wake)
+}
+
+// GetDurableTicket returns the highest durable ticket.
+func (s *Store) GetDurableTicket() uint64 { return s.queue.durableTicket.Load() }
+
+// GetPendingBytes returns the approximate size of the submissions that are not durable.
+func (s *Store) GetPendingBytes() int64 { return s.queue.pendingBytes.Load() }
+
+// WaitDurable waits until ticket is durable, ctx ends, or the store fails or closes.
+func (s *Store) WaitDurable(ctx context.Context, ticket uint64) error {
+	var err error
+	for {
+		progress := s.queue.subscribe()
+		if s.GetDurableTicket() >= ticket {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-s.failed:
+			err = s.failure
+		case <-s.writerDone:
+			err = cmp.Or(s.getFailure(), ErrClosed)
+		}
+	}
+}
+
+// GetStall returns the age of the oldest submission that is not durable, and an
+// error that wraps ENOSPC while the store waits for disk space.
+func (s *Store) GetStall() (time.Duration, error) {
+	q := &s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, since := range []time.Time{q.writingSince, q.pendingSince} {
+		if !since.IsZero() {
+			return time.Since(since), q.writerSpaceError
+		}
+	}
+	return 0, q.writerSpaceError
+}
+
+func (q *queue) subscribe() <-chan struct{} {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.progress == nil {
+		q.progress = make(chan struct{})
+	}
+	return q.progress
+}
+
+// take exchanges the empty batch for the pending one. It adds the node state if
+// there are records or isNodeStateDue, and reports whether it left one behind.
+func (q *queue) take(batch *Batch, isNodeStateDue bool) (hasNodeState bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	*batch, q.pending = q.pending, *batch
+	q.writingSince, q.pendingSince = q.pendingSince, time.Time{}
+	if q.hasNodeState && (isNodeStateDue || !batch.IsEmpty()) {
+		batch.addNodeState(q.nodeState)
+		q.hasNodeState = false
+	}
+	return q.hasNodeState
+}
+
+// complete publishes durable records. It reports false after stop.
+func (q *queue) complete(records []record, isLastFrame bool) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isStopped {
+		return false
+	}
+	ticket, size := q.durableTicket.Load(), 0
+	for i := range records {
+		if r := &records[i]; r.kind != kindNodeState {
+			ticket, size = max(ticket, r.ticket), size+r.bodySize+typicalRecordHeaderSize
+		}
+	}
+	q.pendingBytes.Add(-int64(size))
+	q.durableTicket.Store(ticket)
+	if isLastFrame {
+		q.writingSince = time.Time{}
+	}
+	if q.progress != nil {
+		close(q.progress)
+		q.progress = nil
+	}
+	return true
+}
+
+// stop discards current and future submissions.
+func (q *queue) stop() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isStopped, q.pending = true, Batch{}
+}
+
+func (q *queue) setWriterSpaceError(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.writerSpaceError = err
+}
+
+func (q *queue) getWriterSpaceError() error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.writerSpaceError
+}

@@ -1,0 +1,153 @@
+package logstore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+const (
+	// Entries are moved aside at this multiple of the replay budget.
+	moveAgeFactor = 2
+	// Retention gives way to keep 1/freeSpaceDivisor of the disk free, up to
+	// maxFreeSpace: with no room for the engine's flushes, the log would fill up.
+	freeSpaceDivisor = 10
+	maxFreeSpace     = 2 << 30
+)
+
+// canDrop reports whether a segment is free to go once its entries are. The
+// newest sealed segment stays, because recovery starts from its checkpoint.
+func (m *maintainer) canDrop(target *segment) bool {
+	return m.store.hasWritten && !m.store.isReplaying && target.sequence < m.control.sealedSequence
+}
+
+// isBeyondRetention reports whether the full segments from target on exceed the retention budget.
+func (s *Store) isBeyondRetention(target *segment) bool {
+	return s.index.getActiveSegment().logOffset-target.logOffset > s.options.RetentionBudget
+}
+
+// dropSegments removes the flushed segments beyond the retention budget from the
+// index and the control, and more of them while the disk is short of space.
+func (m *maintainer) dropSegments() error {
+	s := m.store
+	usage, err := s.directory.fs.GetDiskUsage(s.directory.path)
+	if err != nil {
+		return fmt.Errorf("get disk usage of %s: %w", s.directory.path, err)
+	}
+	freeSpace := min(usage.TotalBytes/freeSpaceDivisor, maxFreeSpace)
+	shortfall := int64(freeSpace - min(freeSpace, usage.AvailBytes))
+	if m.isOutOfSpace || s.queue.getWriterSpaceError() != nil {
+		shortfall = max(shortfall, 1)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned := s.index.findPinnedSegment()
+	for oldest := s.index.segments[0]; oldest != pinned && m.canDrop(oldest) && (shortfall > 0 || s.isBeyondRetention(oldest)); oldest = s.index.segments[0] {
+		for _, shard := range s.index.shards {
+			if i, found := shard.findExtentIn(oldest); found && !shard.extents[i].isMoved() {
+				shard.truncateThrough(i)
+			}
+		}
+		oldest.isDropped, s.index.segments = true, s.index.segments[1:]
+		s.counters.TruncatedSegmentCount++
+		m.control.firstSequence, m.isControlDirty = oldest.sequence+1, true
+		m.dropped, shortfall = append(m.dropped, oldest), shortfall-oldest.size
+	}
+	for _, moved := range slices.Clone(s.index.movedSegments) {
+		if !s.isReplaying && !slices.ContainsFunc(moved.movedShards, func(id uint32) bool { return s.index.hasUnflushedEntries(id, moved) }) {
+			m.releaseMovedFile(moved)
+			m.obsoletePaths = append(m.obsoletePaths, s.directory.getPath(moved.sequence, movedSuffix))
+		}
+	}
+	return nil
+}
+
+func (x *logIndex) hasUnflushedEntries(id uint32, target *segment) bool {
+	shard, i := x.findExtent(id, target)
+	return shard != nil && shard.getLastIndex(i) > shard.flushedIndex
+}
+
+// releaseMovedFile removes a moved file from the index. Its entries are read
+// from the segment again or, if that was dropped, are truncated.
+func (m *maintainer) releaseMovedFile(moved *segment) {
+	x := &m.store.index
+	for _, id := range moved.movedShards {
+		if shard, i := x.findExtent(id, moved); shard != nil && moved.isDropped {
+			shard.truncateThrough(i)
+		} else if shard != nil {
+			shard.extents[i].movedTable = span{}
+		}
+	}
+	moved.movedShards, moved.movedSize = nil, 0
+	x.movedSegments = slices.DeleteFunc(x.movedSegments, func(other *segment) bool { return other == moved })
+	m.isControlDirty = m.isControlDirty || moved.isDropped
+}
+
+// moveEntries copies the unflushed extents of the oldest pinned segment to its
+// moved file, if that segment is too old. The file is never copied again. One
+// segment is moved per pass, so that a backlog does not delay the spares.
+func (m *maintainer) moveEntries() error {
+	s := m.store
+	pinned, f, sources := m.planMove()
+	if pinned == nil {
+		return nil
+	}
+	var data []byte
+	for i, source := range sources {
+		e := &f.extents[i]
+		err := s.directory.readBodies(source, source.firstIndex, source.lastIndex, maxSegmentSize+maxRecordSize, func(l location, _ uint64, body []byte) error {
+			l.offset = uint32(len(data))
+			data, e.locations = append(data, body...), append(e.locations, l)
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("move entries of shard %d: %w", e.shard, err)
+		}
+	}
+	f.dataSize = int64(len(data))
+	data = append(data, encodeFooter(f, pinned.salt)...)
+	f.setTableOffsets(f.dataSize)
+	if err := disk.ReplaceFile(s.directory.fs, s.directory.getPath(pinned.sequence, movedSuffix), data); err != nil {
+		return err
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, stored := range f.extents {
+		pinned.movedShards = append(pinned.movedShards, stored.shard)
+		if shard, i := s.index.findExtent(stored.shard, pinned); shard != nil {
+			shard.extents[i].movedTable = stored.table
+		}
+	}
+	pinned.movedSize, s.index.movedSegments = int64(len(data)), append(s.index.movedSegments, pinned)
+	s.counters.MovedBytes += uint64(len(data))
+	signal(m.wake)
+	return nil
+}
+
+// planMove returns the segment to move from, or nil, and its unflushed extents.
+func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSource) {
+	s := m.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned = s.index.findPinnedSegment()
+	if pinned == nil || !m.canDrop(pinned) || (s.index.getAge(pinned)/moveAgeFactor <= s.options.ReplayBudget && !s.isBeyondRetention(pinned)) {
+		return nil, nil, nil
+	}
+	// A moved file lacks a shard only if its flushed index is lower than before a restart.
+	m.releaseMovedFile(pinned)
+	path := s.directory.getPath(pinned.sequence, movedSuffix)
+	m.obsoletePaths = slices.DeleteFunc(m.obsoletePaths, func(other string) bool { return other == path })
+	f = &footer{}
+	for _, id := range slices.Sorted(maps.Keys(s.index.shards)) {
+		if s.index.hasUnflushedEntries(id, pinned) {
+			shard, i := s.index.findExtent(id, pinned)
+			f.extents = append(f.extents, footerExtent{shard: id, firstIndex: shard.extents[i].firstIndex, previousSequence: shard.getPreviousSequence(i)})
+			sources = append(sources, shard.getSource(i))
+		}
+	}
+	return pinned, f, sources
+}

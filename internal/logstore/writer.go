@@ -1,0 +1,265 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+const (
+	// nodeStateDelay is how long a node state waits for a submission to share a sync with.
+	nodeStateDelay = 50 * time.Millisecond
+	// spaceRetryInterval is the time between attempts to get disk space.
+	spaceRetryInterval = 100 * time.Millisecond
+	// maxFrameSize bounds a frame, unless it has a single record.
+	maxFrameSize = maxIdleBufferSize
+
+	// Upper estimates of a footer's size per record and per shard.
+	footerBytesPerRecord = 12
+	footerBytesPerShard  = 64
+)
+
+// errWriterStopped ends the writer without a failure of its own.
+var errWriterStopped = errors.New("log writer stopped")
+
+// shardTail is a shard's state after the last encoded record.
+type shardTail struct{ term, vote, resetIndex, lastIndex uint64 }
+
+// writer is the state of the writer goroutine. Only it changes the active
+// segment and the frame number, so it reads them without the mutex.
+type writer struct {
+	store  *Store
+	active *segment
+	tails  map[uint32]*shardTail
+	// buffer is aligned for direct writes.
+	buffer []byte
+}
+
+func newWriter(s *Store) *writer {
+	w := &writer{store: s, active: s.index.getActiveSegment(), tails: map[uint32]*shardTail{}}
+	for id, log := range s.initialShards {
+		w.tails[id] = &shardTail{log.HardState.Term, log.HardState.Vote, log.TruncatedIndex, log.LastIndex}
+	}
+	return w
+}
+
+func (w *writer) run() {
+	s := w.store
+	defer close(s.writerDone)
+	defer s.queue.stop()
+	var batch Batch
+	for w.waitForBatch(&batch) {
+		if err := w.writeBatch(batch.records, batch.bodies); errors.Is(err, errWriterStopped) {
+			return
+		} else if err != nil {
+			s.fail(err)
+			return
+		}
+		batch.clear()
+	}
+}
+
+// waitForBatch fills the empty batch. It reports false when the writer must end.
+func (w *writer) waitForBatch(batch *Batch) bool {
+	s := w.store
+	var nodeStateTimeout <-chan time.Time
+	for isNodeStateDue := false; ; {
+		isClosing := isClosed(s.closing)
+		hasNodeState := s.queue.take(batch, isNodeStateDue || isClosing)
+		if !batch.IsEmpty() || isClosing {
+			return !batch.IsEmpty()
+		}
+		if hasNodeState && nodeStateTimeout == nil {
+			nodeStateTimeout = time.After(nodeStateDelay)
+		}
+		select {
+		case <-s.queue.wake:
+		case <-s.closing:
+		case <-nodeStateTimeout:
+			isNodeStateDue = true
+		case <-s.failed:
+			return false
+		}
+	}
+}
+
+// writeBatch writes the records as one frame, unless they exceed the size of one.
+func (w *writer) writeBatch(records []record, bodies []byte) error {
+	s := w.store
+	if !s.hasWritten {
+		s.mutex.Lock()
+		s.hasWritten = true
+		s.mutex.Unlock()
+		signal(s.maintainer.wake)
+	}
+	sizeLimit := int(min(maxFrameSize, s.options.SegmentSize/2))
+	for len(records) > 0 {
+		count, bodySize := 1, records[0].bodySize
+		for count < len(records) && getFrameSizeBound(count+1, bodySize+records[count].bodySize) <= sizeLimit {
+			count, bodySize = count+1, bodySize+records[count].bodySize
+		}
+		frame, err := w.encodeFrame(records[:count], bodies[:bodySize])
+		if err == nil {
+			err = w.writeFrame(frame, records[:count])
+		}
+		if err != nil {
+			return err
+		}
+		if !s.queue.complete(records[:count], count == len(records)) {
+			return errWriterStopped
+		}
+		s.options.OnDurable()
+		records, bodies = records[count:], bodies[bodySize:]
+	}
+	if len(w.buffer) > maxFrameSize {
+		w.buffer = nil
+	}
+	return nil
+}
+
+func getFrameSizeBound(recordCount, bodySize int) int {
+	return frameHeaderSize + recordCount*maxRecordHeaderSize + bodySize
+}
+
+// encodeFrame returns a frame in w.buffer, with room for its header.
+func (w *writer) encodeFrame(records []record, bodies []byte) ([]byte, error) {
+	if size := int(alignToBlock(int64(getFrameSizeBound(len(records), len(bodies))))); size > len(w.buffer) {
+		w.buffer = disk.NewAlignedBuffer(max(size, min(2*size, maxFrameSize)))
+	}
+	frame := w.buffer[:frameHeaderSize]
+	for i := range records {
+		r := &records[i]
+		if err := w.advanceTail(r); err != nil {
+			return nil, err
+		}
+		frame, bodies = appendRecord(frame, r, bodies[:r.bodySize]), bodies[r.bodySize:]
+	}
+	return frame, nil
+}
+
+// advanceTail rejects a record that recovery could not apply, before it reaches
+// the disk. It also omits an unchanged term and vote from the record.
+func (w *writer) advanceTail(r *record) error {
+	switch r.kind {
+	case kindRemove:
+		delete(w.tails, r.shard)
+	case kindReset:
+		w.tails[r.shard] = &shardTail{r.state.Term, r.state.Vote, r.index, r.index}
+	case kindAppendWithVote:
+		tail := w.tails[r.shard]
+		if tail == nil {
+			return fmt.Errorf("append to shard %d, which has no log", r.shard)
+		}
+		if r.entryCount > 0 {
+			if r.index <= tail.resetIndex || r.index > tail.lastIndex+1 || r.bodySize > maxRecordSize {
+				return fmt.Errorf("append to shard %d: %d bytes at entry index %d, expected at most %d bytes at index %d to %d",
+					r.shard, r.bodySize, r.index, maxRecordSize, tail.resetIndex+1, tail.lastIndex+1)
+			}
+			tail.lastIndex = r.index + r.entryCount - 1
+		}
+		if tail.term == r.state.Term && tail.vote == r.state.Vote {
+			r.kind = kindAppend
+		}
+		tail.term, tail.vote = r.state.Term, r.state.Vote
+	}
+	return nil
+}
+
+// writeFrame makes a frame durable and indexes it.
+func (w *writer) writeFrame(frame []byte, records []record) error {
+	s := w.store
+	padded := frame[:alignToBlock(int64(len(frame)))]
+	clear(padded[len(frame):])
+	if !w.hasRoomFor(len(padded), len(records)) {
+		if err := w.rollOver(); err != nil {
+			return err
+		}
+	}
+	putFrameHeader(frame, w.active.salt, s.index.frameNumber+1, w.active.dataSize)
+	start := time.Now()
+	if err := w.writeWhenSpaceAllows(padded); err != nil {
+		return fmt.Errorf("write segment %d: %w", w.active.sequence, err)
+	}
+	// A failed sync is never retried: the kernel may have dropped the data.
+	if err := w.active.file.SyncData(); err != nil {
+		return fmt.Errorf("sync segment %d: %w", w.active.sequence, err)
+	}
+	duration, payloadSize := time.Since(start), len(frame)-frameHeaderSize
+
+	s.mutex.Lock()
+	err := s.index.applyFrame(frame, records)
+	s.counters.SyncCount++
+	s.counters.PayloadBytes += uint64(payloadSize)
+	s.counters.PaddingBytes += uint64(len(padded) - len(frame))
+	s.counters.OverheadBytes += frameHeaderSize
+	s.mutex.Unlock()
+	s.offset.Store(s.index.shardFrameNumber)
+	s.options.OnSync(duration, payloadSize)
+	return err
+}
+
+// hasRoomFor reports whether a frame belongs in the active segment. It leaves
+// room for the footer, so that sealing normally needs no free disk space.
+func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
+	footerSize := (w.active.recordCount+int64(recordCount))*footerBytesPerRecord +
+		int64(len(w.tails)*footerBytesPerShard+len(w.store.index.nodeState))
+	return w.active.dataSize == 0 || w.active.dataSize+int64(frameSize)+min(footerSize+1, w.active.size/2) <= w.active.size
+}
+
+func (w *writer) rollOver() error {
+	s := w.store
+	defer s.queue.setWriterSpaceError(nil)
+	for {
+		select {
+		case w.active = <-s.spares:
+			s.mutex.Lock()
+			s.spareBytes -= w.active.size
+			s.index.rollOver(w.active)
+			s.mutex.Unlock()
+			signal(s.maintainer.wake)
+			return nil
+		case <-s.failed:
+			return errWriterStopped
+		case <-time.After(spaceRetryInterval):
+		}
+		if err := w.reportSpaceError(s.maintainer.getSpaceError()); err != nil {
+			return err
+		}
+	}
+}
+
+// writeWhenSpaceAllows writes a padded frame. One that extends its segment may
+// find the disk full. Unlike a sync, that write is safe to repeat.
+func (w *writer) writeWhenSpaceAllows(padded []byte) error {
+	s := w.store
+	for attempt := 0; ; attempt++ {
+		_, err := w.active.file.WriteAt(padded, w.active.dataSize)
+		if !isOutOfSpace(err) {
+			if attempt > 0 {
+				s.queue.setWriterSpaceError(nil)
+			}
+			return err
+		}
+		if err := w.reportSpaceError(err); err != nil {
+			return err
+		}
+		signal(s.maintainer.wake)
+		select {
+		case <-time.After(spaceRetryInterval):
+		case <-s.failed:
+			return errWriterStopped
+		}
+	}
+}
+
+// reportSpaceError publishes err for GetStall. During Close it returns err,
+// because Close does not wait for disk space.
+func (w *writer) reportSpaceError(err error) error {
+	w.store.queue.setWriterSpaceError(err)
+	if isClosed(w.store.closing) {
+		return err
+	}
+	return nil
+}
