@@ -68,6 +68,14 @@ func (c *Client) TakeSurvey(ctx context.Context) *Survey {
 	return survey
 }
 
+// CheckShardID returns an error unless the topology has the shard.
+func CheckShardID(topology *nodev1.Topology, shardID uint32) error {
+	if int(shardID) >= len(topology.Shards) {
+		return fmt.Errorf("shard %d is outside the range 0 to %d", shardID, len(topology.Shards)-1)
+	}
+	return nil
+}
+
 // PermanentError marks an error of a CallLeader callback that no retry can fix.
 type PermanentError struct{ Err error }
 
@@ -83,8 +91,8 @@ func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(addre
 	var deadline time.Time
 	for {
 		topology := c.GetTopology()
-		if int(shardID) >= len(topology.Shards) {
-			return fmt.Errorf("shard %d is outside the range 0 to %d", shardID, len(topology.Shards)-1)
+		if err := CheckShardID(topology, shardID); err != nil {
+			return err
 		}
 		var failures []error
 		var addresses []string

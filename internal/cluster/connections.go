@@ -95,13 +95,3 @@ func (a addressConnection) NewStream(ctx context.Context, descriptor *grpc.Strea
 	}
 	return connection.NewStream(ctx, descriptor, method, options...)
 }
-
-// Sleep waits for duration, and returns the context's error if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
-}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -94,7 +93,7 @@ func createCluster(ctx context.Context, options InitOptions, bootstrap bool) (*n
 	if err := join(0); err != nil {
 		return nil, err
 	}
-	if err := runAll(len(statuses)-1, func(index int) error { return join(index + 1) }); err != nil {
+	if err := RunAll(len(statuses)-1, func(index int) error { return join(index + 1) }); err != nil {
 		return nil, err
 	}
 	return topology, nil
@@ -160,7 +159,7 @@ func loadInterruptedTopology(ctx context.Context, connections *Connections, stat
 // distinct, share a cluster name and answer at their advertised addresses.
 func probeNodes(ctx context.Context, connections *Connections, addresses []string) ([]*nodev1.NodeStatus, error) {
 	statuses := make([]*nodev1.NodeStatus, len(addresses))
-	err := runAll(len(addresses), func(index int) (err error) {
+	err := RunAll(len(addresses), func(index int) (err error) {
 		statuses[index], err = probeNode(ctx, connections, addresses[index])
 		return err
 	})
@@ -209,15 +208,4 @@ func probeNode(ctx context.Context, connections *Connections, address string) (*
 
 func isEmpty(nodeStatus *nodev1.NodeStatus) bool {
 	return nodeStatus.State == nodev1.NodeStatus_STATE_EMPTY
-}
-
-// runAll runs task concurrently for 0 to count-1, and joins the errors.
-func runAll(count int, task func(index int) error) error {
-	failures := make([]error, count)
-	var group sync.WaitGroup
-	for index := range count {
-		group.Go(func() { failures[index] = task(index) })
-	}
-	group.Wait()
-	return errors.Join(failures...)
 }

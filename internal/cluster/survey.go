@@ -19,7 +19,7 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	topologies := make([]*nodev1.Topology, len(endpoints))
-	err := runAll(len(endpoints), func(index int) error {
+	err := RunAll(len(endpoints), func(index int) error {
 		topology, err := connections.GetNode(endpoints[index]).GetTopology(ctx, &nodev1.Empty{})
 		if err == nil && topology.Version == 0 {
 			err = errors.New("node has not joined a cluster")
@@ -79,7 +79,7 @@ func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.
 func pollTopology(ctx context.Context, connections *Connections, topology *nodev1.Topology) *Survey {
 	statuses := make([]*nodev1.NodeStatus, len(topology.Nodes))
 	failures := make([]error, len(topology.Nodes))
-	_ = runAll(len(topology.Nodes), func(index int) error {
+	_ = RunAll(len(topology.Nodes), func(index int) error {
 		descriptor := topology.Nodes[index]
 		statuses[index], failures[index] = connections.getStatus(ctx, descriptor.ClientAddress, false)
 		if failures[index] == nil {

@@ -48,6 +48,23 @@ type Verification struct {
 	Error    string            `json:"error,omitempty"`
 }
 
+// VerifyShards calls VerifyShard for distinct shards, one at a time per node.
+func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress ProgressFunc) ([]Verification, error) {
+	shards := c.GetTopology().Shards
+	for _, shardID := range shardIDs {
+		if err := CheckShardID(c.GetTopology(), shardID); err != nil {
+			return nil, err
+		}
+	}
+	results := make([]Verification, len(shardIDs))
+	getNodeIDs := func(shardID uint32) []uint32 { return shards[shardID].NodeIds }
+	err := ForEachShard(ctx, shardIDs, getNodeIDs, 1, onProgress, func(ctx context.Context, shardID uint32) error {
+		results[slices.Index(shardIDs, shardID)] = c.VerifyShard(ctx, shardID)
+		return nil
+	})
+	return results, err
+}
+
 // VerifyShard compares the checksums of a shard's voters, and removes those
 // that differ from a majority. Without a majority it removes nothing.
 func (c *Client) VerifyShard(ctx context.Context, shardID uint32) Verification {
@@ -83,7 +100,7 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 		result.Error = err.Error()
 		return result
 	}
-	_ = runAll(len(result.Replicas), func(index int) error {
+	_ = RunAll(len(result.Replicas), func(index int) error {
 		replica := &result.Replicas[index]
 		if checksum, err := c.getChecksum(ctx, replica.NodeID, shardID, result.Index); err != nil {
 			replica.Error = err.Error()

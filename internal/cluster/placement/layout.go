@@ -185,7 +185,7 @@ func (l *layout) balanceReplicas() {
 	shardCounts := make(map[string]int)
 	var order []int
 	for shard := 1; shard < len(l.shards); shard++ {
-		keys[shard] = fmt.Sprint(slices.Sorted(slices.Values(l.shards[shard])))
+		keys[shard] = getCopysetKey(l.shards[shard])
 		shardCounts[keys[shard]]++
 		order = append(order, shard)
 	}
@@ -225,4 +225,8 @@ func (l *layout) finish() []*nodev1.Placement {
 
 func isSameSet(a, b []int) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(node int) bool { return !slices.Contains(b, node) })
+}
+
+func getCopysetKey(members []int) string {
+	return fmt.Sprint(slices.Sorted(slices.Values(members)))
 }

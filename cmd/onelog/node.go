@@ -1,0 +1,170 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+)
+
+func init() { rootCommand.AddCommand(newNodeCommand()) }
+
+// adminCall is one call of the Admin service.
+type adminCall = func(context.Context, adminv1.AdminClient) (*adminv1.Plan, error)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "List, add, drain, remove or readdress nodes",
+		Long: `Change the fleet. The cluster carries out a change by itself once it is accepted:
+interrupting a command only stops its progress output, and repeating it resumes that.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	flags := addClientFlags(command)
+	var noWait bool
+	add := &cobra.Command{
+		Use:   "add ADDRESS...",
+		Short: "Add empty, running nodes and rebalance, or cancel the drain of known ones",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, addresses []string) error {
+			return changeFleet(command, flags, !noWait, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+				return admin.AddNodes(ctx, &adminv1.AddNodesRequest{ClientAddresses: addresses})
+			}, nil)
+		},
+	}
+	drain := &cobra.Command{
+		Use:   "drain ID...",
+		Short: "Move all replicas off nodes",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, ids []string) error {
+			return drainNodes(command, flags, ids, !noWait, false)
+		},
+	}
+	for _, subcommand := range []*cobra.Command{add, drain} {
+		subcommand.Flags().BoolVar(&noWait, "no-wait", false, "return once the change is accepted")
+	}
+	command.AddCommand(add, drain, &cobra.Command{
+		Use:   "remove ID...",
+		Short: "Drain nodes, running or not, and delete them from the cluster",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  func(command *cobra.Command, ids []string) error { return drainNodes(command, flags, ids, true, true) },
+	}, &cobra.Command{
+		Use:   "set-address ID ADDRESS",
+		Short: "Point a node ID at a new client address: the same store, or an empty replacement",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ids, err := parseIDs("node", arguments[:1])
+			if err != nil {
+				return err
+			}
+			return changeFleet(command, flags, false, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+				return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: ids[0], ClientAddress: arguments[1]})
+			}, nil)
+		},
+	}, &cobra.Command{
+		Use:   "list",
+		Short: "List the nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			status, err := collectStatus(command, flags)
+			if err != nil {
+				return err
+			}
+			return printNodeList(command, flags, status)
+		},
+	})
+	return command
+}
+
+func drainNodes(command *cobra.Command, flags *clientFlags, arguments []string, wait, remove bool) error {
+	ids, err := parseIDs("node", arguments)
+	if err != nil {
+		return err
+	}
+	selection := &adminv1.NodeSelection{NodeIds: ids}
+	var finish adminCall
+	if remove {
+		finish = func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.RemoveNodes(ctx, selection)
+		}
+	}
+	return changeFleet(command, flags, wait, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.DrainNodes(ctx, selection)
+	}, finish)
+}
+
+// changeFleet calls start, optionally waits for the moves, calls finish unless
+// it is nil, and lists the nodes.
+func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, finish adminCall) error {
+	ctx := command.Context()
+	admin, err := connectAdmin(command, flags)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	if _, err := admin.CallAdmin(ctx, start); err != nil {
+		return err
+	}
+	if wait {
+		if err := waitForMoves(command, admin); err != nil {
+			return fmt.Errorf("the change was accepted and continues in the cluster, but waiting for it failed: %w", err)
+		}
+	}
+	if finish != nil {
+		if _, err := admin.CallAdmin(ctx, finish); err != nil {
+			return err
+		}
+	}
+	return printNodeList(command, flags, admin.TakeSurvey(ctx).GetStatus())
+}
+
+func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
+	start, previous := time.Now(), ""
+	for {
+		progress, err := admin.GetProgress(command.Context())
+		if err != nil {
+			return err
+		}
+		line := fmt.Sprintf("%d replicas to copy, %d shards to finish", progress.ReplicaCount, progress.ShardCount)
+		if len(progress.DownNodeIDs) > 0 {
+			line += ", waiting for unreachable nodes " + formatIDs(progress.DownNodeIDs)
+		}
+		if line != previous {
+			fmt.Fprintf(command.ErrOrStderr(), "%8s  %s\n", time.Since(start).Round(time.Second), line)
+		}
+		if previous = line; progress.ShardCount == 0 {
+			return nil
+		}
+		if err := cluster.Sleep(command.Context(), time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+func printNodeList(command *cobra.Command, flags *clientFlags, status *cluster.Status) error {
+	if flags.json {
+		return printJSON(command.OutOrStdout(), struct {
+			Nodes []cluster.NodeStatus `json:"nodes"`
+		}{status.Nodes})
+	}
+	return printNodes(command.OutOrStdout(), status.Nodes)
+}
+
+// parseIDs parses node or shard IDs; noun says which.
+func parseIDs(noun string, arguments []string) ([]uint32, error) {
+	ids := make([]uint32, len(arguments))
+	for index, argument := range arguments {
+		id, err := strconv.ParseUint(argument, 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("%s ID %q is not an unsigned 32-bit integer", noun, argument)
+		}
+		ids[index] = uint32(id)
+	}
+	return ids, nil
+}

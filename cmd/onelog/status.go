@@ -1,0 +1,143 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+)
+
+func init() { rootCommand.AddCommand(newStatusCommand()) }
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show nodes, shard health, lag, log use and the hottest shards",
+		Long:  "Poll every node of the cluster. This works without a quorum of any shard. Shard 0 is the metadata group.",
+		Args:  cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	listShards := command.Flags().Bool("shards", false, "also list every shard")
+	check := command.Flags().Bool("check", false, "exit with status 1 unless the cluster is healthy")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		status, err := collectStatus(command, flags)
+		if err != nil {
+			return err
+		}
+		if !*listShards {
+			status.Shards = nil
+		}
+		if flags.json {
+			err = printJSON(command.OutOrStdout(), status)
+		} else {
+			err = printStatus(command.OutOrStdout(), status)
+		}
+		if err == nil && *check && !status.Healthy {
+			return errors.New("cluster is not healthy")
+		}
+		return err
+	}
+	return command
+}
+
+func collectStatus(command *cobra.Command, flags *clientFlags) (*cluster.Status, error) {
+	dialer, err := flags.getDialer()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.CollectStatus(command.Context(), dialer.Dial, flags.getEndpoints())
+}
+
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+func printStatus(output io.Writer, status *cluster.Status) error {
+	health := "healthy"
+	if !status.AllShardsHaveLeader {
+		health = "partly unavailable"
+	} else if !status.Healthy {
+		health = "available, not at its placement"
+	}
+	fmt.Fprintf(output, "Cluster %q: %d nodes, %d shards, %d replicas each: %s\n\n",
+		status.ClusterName, len(status.Nodes), status.ShardCount, status.ReplicaCount, health)
+	if err := printNodes(output, status.Nodes); err != nil {
+		return err
+	}
+	table := newTable(output)
+	fmt.Fprintf(table, "\nShards without a leader:\t%s\n", formatIDs(status.LeaderlessShards))
+	fmt.Fprintf(table, "Shards short of replicas:\t%s\n", formatIDs(status.UnderReplicatedShards))
+	fmt.Fprintf(table, "Shards changing members:\t%s\n", formatIDs(status.MovingShards))
+	fmt.Fprintf(table, "Shards pinning the log:\t%s\n", formatIDs(status.PinningShards))
+	fmt.Fprintf(table, "Throttled shards:\t%s\n", formatIDs(status.ThrottledShards))
+	printShards(table, "Hottest shards, since their nodes started", status.HottestShards)
+	printShards(table, "Shards with the highest lag", status.LaggingShards)
+	printShards(table, "All shards", status.Shards)
+	return table.Flush()
+}
+
+func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
+	table := newTable(output)
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tLAG\tLOG\tREPLAY\tTABLES")
+	for _, node := range nodes {
+		state := node.State
+		if state == "active" && !node.Ready {
+			state = "catching up"
+		}
+		if node.PlacementState != "active" {
+			state += ", " + node.PlacementState
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", node.ID, escapeText(node.ClientAddress), escapeText(node.Zone), state,
+			node.ReplicaCount, node.LeaderCount, node.MaxLag, humanize.IBytes(node.LogBytes), humanize.IBytes(node.ReplayBytes), humanize.IBytes(node.TableBytes))
+	}
+	for _, node := range nodes {
+		if node.Problem != "" {
+			fmt.Fprintf(table, "Node %d (%s): %s\n", node.ID, node.State, escapeText(node.Problem))
+		}
+		if len(node.PinningShards) > 0 {
+			fmt.Fprintf(table, "Node %d: log pinned by shards %s\n", node.ID, formatIDs(node.PinningShards))
+		}
+	}
+	return table.Flush()
+}
+
+func printShards(table io.Writer, title string, shards []cluster.ShardStatus) {
+	if len(shards) == 0 {
+		return
+	}
+	fmt.Fprintf(table, "\n%s:\nSHARD\tLEADER\tVOTERS\tLIVE\tLEARNERS\tLAG\tWRITES\tREADS\n", title)
+	for _, shard := range shards {
+		leader := "none"
+		if shard.LeaderNodeID != 0 {
+			leader = fmt.Sprint(shard.LeaderNodeID)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%d\t%d\t%d\n", shard.ID, leader, formatIDs(shard.Voters), shard.LiveVoterCount,
+			formatIDs(shard.Learners), shard.Lag, shard.WriteCount, shard.ReadCount)
+	}
+}
+
+// formatIDs lists the first few IDs.
+func formatIDs(ids []uint32) string {
+	const limit = 20
+	if len(ids) == 0 {
+		return "none"
+	}
+	text := strings.Trim(fmt.Sprint(ids[:min(len(ids), limit)]), "[]")
+	if len(ids) > limit {
+		text += fmt.Sprintf(" and %d more", len(ids)-limit)
+	}
+	return text
+}
+
+// escapeText escapes the control characters in text that came from a node.
+func escapeText(text string) string {
+	quoted := strconv.Quote(text)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
