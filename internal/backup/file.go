@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	bufferSize = 1 << 20
+	// maxChunkSize is the limit of a gRPC message. It bounds the allocation that
+	// a damaged size prefix can cause.
+	maxChunkSize = 64 << 20
+)
+
+// fileDigest computes the size and SHA-256 of what is written to it.
+type fileDigest struct {
+	hash hash.Hash
+	size uint64
+}
+
+func (d *fileDigest) Write(data []byte) (int, error) {
+	d.size += uint64(len(data))
+	return d.hash.Write(data)
+}
+
+// describeStream verifies a snapshot stream whose bytes pass through digest.
+func describeStream(ctx context.Context, shardID uint32, receive receiveFunc, digest *fileDigest) (ShardFile, error) {
+	file := ShardFile{ShardID: shardID}
+	state, err := snapshot.Read(ctx, receive, nil, func(_, _ []byte) error {
+		file.RecordCount++
+		return nil
+	})
+	file.Index, file.SizeBytes, file.SHA256 = state.GetIndex(), digest.size, hex.EncodeToString(digest.hash.Sum(nil))
+	return file, err
+}
+
+// writeShardFile verifies a stream and stores it atomically. The caller syncs
+// the directory. Errors of the file system are permanent.
+func writeShardFile(ctx context.Context, directory Directory, shardID uint32, receive receiveFunc) (ShardFile, error) {
+	path := directory.getShardPath(shardID)
+	output, err := directory.FS.Create(path+disk.TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return ShardFile{}, markPermanent(err)
+	}
+	digest := &fileDigest{hash: sha256.New()}
+	// The digest comes first, because vfs.File.Write may modify its argument.
+	writer := io.MultiWriter(digest, output)
+	file, err := describeStream(ctx, shardID, func() (*nodev1.SnapshotChunk, error) {
+		chunk, err := receive()
+		if err != nil {
+			return nil, err
+		}
+		_, err = protodelim.MarshalTo(writer, chunk)
+		return chunk, markPermanent(err)
+	}, digest)
+	if err != nil {
+		_ = output.Close()
+		_ = directory.FS.Remove(path + disk.TemporarySuffix)
+		return ShardFile{}, err
+	}
+	if err = errors.Join(output.Sync(), output.Close()); err == nil {
+		err = directory.FS.Rename(path+disk.TemporarySuffix, path)
+	}
+	return file, markPermanent(err)
+}
+
+// readShardFile passes a shard's file to consume, and copies its bytes to digest.
+func readShardFile(directory Directory, shardID uint32, digest io.Writer, consume func(receiveFunc) error) error {
+	path := directory.getShardPath(shardID)
+	input, err := directory.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	reader := bufio.NewReaderSize(io.TeeReader(input, digest), bufferSize)
+	err = consume(func() (*nodev1.SnapshotChunk, error) {
+		chunk := &nodev1.SnapshotChunk{}
+		return chunk, protodelim.UnmarshalOptions{MaxSize: maxChunkSize}.UnmarshalFrom(reader, chunk)
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if _, err := reader.Peek(1); !errors.Is(err, io.EOF) {
+		return errors.Join(fmt.Errorf("%s does not end after its last chunk", path), err)
+	}
+	return nil
+}
+
+// describeShardFile verifies the checksums within a shard's file.
+func describeShardFile(ctx context.Context, directory Directory, shardID uint32) (file ShardFile, err error) {
+	digest := &fileDigest{hash: sha256.New()}
+	err = readShardFile(directory, shardID, digest, func(receive receiveFunc) error {
+		file, err = describeStream(ctx, shardID, receive, digest)
+		return err
+	})
+	return file, err
+}
+
+// verifyShardFile checks a shard's file against its manifest entry.
+func verifyShardFile(ctx context.Context, directory Directory, expected ShardFile) error {
+	actual, err := describeShardFile(ctx, directory, expected.ShardID)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	case actual != expected:
+		return fmt.Errorf("%w: %s has %d bytes with SHA-256 %s, expected %d bytes with %s", ErrDamaged,
+			directory.getShardPath(expected.ShardID), actual.SizeBytes, actual.SHA256, expected.SizeBytes, expected.SHA256)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+// Package backup copies a cluster to a directory, and builds clusters and
+// shards from such copies.
+//
+// A backup has one file per data shard and a manifest. A shard's file is its
+// snapshot stream, each chunk prefixed with its size as a varint. The manifest
+// holds the SHA-256 of every file and is written last, so a directory without a
+// valid manifest is not a backup.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+const (
+	manifestName    = "MANIFEST"
+	manifestVersion = 1
+)
+
+// ErrDamaged reports a backup that is incomplete or fails a checksum.
+var ErrDamaged = errors.New("damaged or incomplete backup")
+
+// Directory is the location of a backup.
+type Directory struct {
+	FS   disk.FS
+	Path string
+}
+
+func (d Directory) getShardPath(shardID uint32) string {
+	return d.FS.PathJoin(d.Path, fmt.Sprintf("shard-%05d.snapshot", shardID))
+}
+
+// Manifest describes a backup. It is stored as JSON in a disk.WriteFile envelope.
+type Manifest struct {
+	ClusterName  string `json:"cluster_name"`
+	ReplicaCount int    `json:"replica_count"`
+	// Every write that was acknowledged before StartTime is in the backup, and
+	// none that was sent after EndTime.
+	StartTime time.Time `json:"start_time"`
+	EndTime   time.Time `json:"end_time"`
+	// Shards[i] describes shard i+1.
+	Shards []ShardFile `json:"shards"`
+}
+
+// ShardFile describes the snapshot of one shard.
+type ShardFile struct {
+	ShardID uint32 `json:"shard_id"`
+	// Index is that of the last log entry in the snapshot.
+	Index       uint64 `json:"index"`
+	RecordCount uint64 `json:"record_count"`
+	SizeBytes   uint64 `json:"size_bytes"`
+	SHA256      string `json:"sha256"`
+}
+
+func writeManifest(directory Directory, manifest *Manifest) error {
+	payload, err := json.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), manifestVersion, payload)
+}
+
+func readManifest(directory Directory) (*Manifest, error) {
+	payload, err := disk.ReadFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), manifestVersion)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	manifest := &Manifest{}
+	if err := json.Unmarshal(payload, manifest); err != nil {
+		return nil, fmt.Errorf("%w: decode manifest: %w", ErrDamaged, err)
+	}
+	for index, file := range manifest.Shards {
+		if int(file.ShardID) != index+1 {
+			return nil, fmt.Errorf("%w: manifest entry %d is for shard %d, expected %d", ErrDamaged, index, file.ShardID, index+1)
+		}
+	}
+	return manifest, nil
+}
+
+func listDataShards(shardCount int) []uint32 {
+	shardIDs := make([]uint32, shardCount)
+	for index := range shardIDs {
+		shardIDs[index] = uint32(index) + 1
+	}
+	return shardIDs
+}
