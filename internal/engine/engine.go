@@ -37,7 +37,9 @@ type Options struct {
 	CacheSize int64
 	// MemtableBudget is the node's total memtable size. The levels are sized by it.
 	MemtableBudget int64
-	Logger         *slog.Logger
+	// Tuning is GetDefaultTuning if it is the zero value.
+	Tuning Tuning
+	Logger *slog.Logger
 	// OnCorruption is called at most once, on the first damaged table. It must not block.
 	OnCorruption func(error)
 	// OnFailure is called at most once, on a fatal I/O error. The engine then
@@ -48,7 +50,7 @@ type Options struct {
 // Engine is safe for concurrent use.
 type Engine struct {
 	options       Options
-	tuning        tuning
+	tuning        Tuning
 	fs            *guardedFS
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
@@ -68,7 +70,9 @@ type Engine struct {
 	closed    bool
 	shards    map[uint32]*shard
 	iterators map[*pebble.Iterator]struct{}
-	stats     Stats
+	// previousTables is the state before the ingestion in progress, if any.
+	previousTables *pebble.Iterator
+	stats          Stats
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
 }
@@ -76,11 +80,7 @@ type Engine struct {
 // Open opens the engine in options.Directory. All that it recovers is durable
 // on return.
 func Open(options Options) (*Engine, error) {
-	return openEngine(options, getDefaultTuning())
-}
-
-func openEngine(options Options, tuning tuning) (*Engine, error) {
-	e := newEngine(options, tuning)
+	e := newEngine(options)
 	if err := e.openDatabase(); err != nil {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open tables %s: %w", options.Directory, err)
@@ -96,11 +96,11 @@ func openEngine(options Options, tuning tuning) (*Engine, error) {
 	return e, nil
 }
 
-func newEngine(options Options, tuning tuning) *Engine {
+func newEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		options:      options,
-		tuning:       tuning,
+		tuning:       cmp.Or(options.Tuning, GetDefaultTuning()),
 		scheduler:    newScheduler(),
 		ingestLock:   make(chan struct{}, 1),
 		shards:       map[uint32]*shard{},
@@ -216,16 +216,31 @@ func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble
 	}
 	e.fs.ingestContext.Store(&ctx)
 	defer e.fs.ingestContext.Store(nil)
-	var err error
+	// Pebble installs the new tables before it makes their sequence numbers
+	// visible. An iterator created in between sees neither them nor the records
+	// that they replace, so readers clone this one until the ingestion returns.
+	previous, err := e.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	e.setPreviousTables(previous)
 	if excise.Valid() {
 		_, err = e.db.IngestAndExcise(context.Background(), paths, nil, nil, excise)
 	} else {
 		err = e.db.Ingest(context.Background(), paths)
 	}
+	e.setPreviousTables(nil)
+	_ = previous.Close() // It has read nothing, so it has no error.
 	// Pebble does not see a failed MANIFEST write: see guardedFS.
 	if err = cmp.Or(e.fs.getFailure(), err); err != nil {
 		return e.checkError(err)
 	}
 	e.refreshStats()
 	return nil
+}
+
+func (e *Engine) setPreviousTables(iterator *pebble.Iterator) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.previousTables = iterator
 }

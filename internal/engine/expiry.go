@@ -30,7 +30,7 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, err error) {
 	if shard.rewrite == nil {
 		expiredBytes := shard.histogram.expiredBytes
 		storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
-		if err != nil || expiredBytes < max(e.tuning.minExpiredBytes, storedBytes/100*e.tuning.expiredPercent) {
+		if err != nil || expiredBytes < max(e.tuning.MinExpiredBytes, storedBytes/100*e.tuning.ExpiredPercent) {
 			return false, err
 		}
 		shard.rewrite = &rewriteProgress{nextKey: shard.span.StateKey, expiredBytes: expiredBytes}
@@ -47,7 +47,7 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	if err != nil {
 		return err
 	}
-	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.tableSize), logIndex: state.GetIndex()}
+	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
 	defer writer.removeTables()
 	excise := pebble.KeyRange{Start: progress.nextKey}
 	if excise.End, err = e.copyLiveRecords(&writer, excise.Start, span.End, state.GetShardTimeMs()); err != nil {
@@ -90,7 +90,7 @@ func (e *Engine) copyLiveRecords(writer *tableWriter, lower, upper []byte, shard
 	readBytes := 0
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		key := iterator.Key()
-		if readBytes >= e.tuning.rewriteChunkSize {
+		if readBytes >= e.tuning.RewriteChunkSize {
 			return bytes.Clone(key), nil
 		}
 		value, err := iterator.ValueAndErr()

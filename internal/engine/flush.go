@@ -135,7 +135,7 @@ func getExpiry(value []byte, shardTime uint64) (expiresAt uint64, isLive bool) {
 func (e *Engine) waitForCapacity(ctx context.Context, size uint64) error {
 	for hasStalled := false; ; hasStalled = true {
 		e.mutex.Lock()
-		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.level0Depth), e.statsChanged
+		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.Level0Depth), e.statsChanged
 		// Without pending maintenance, waiting would not reduce the depth.
 		mustWait := isDeep && !e.scheduler.isIdle.Load()
 		if mustWait && !hasStalled {

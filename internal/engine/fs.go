@@ -103,10 +103,14 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return &tableFile{File: file, fs: fs}, nil
 	}
 	file := &metadataFile{fs: fs}
-	if !isUnused(name) {
-		fs.writeMetadata(func() error { return file.setFile(fs.FS.Create(name, category)) })
+	if isUnused(name) {
+		return file, nil
 	}
-	return file, nil
+	// Pebble creates a MANIFEST, creates its marker and removes the old marker
+	// with no directory sync in between. A power loss could reorder those.
+	fs.writeMetadata(func() error { return file.setFile(fs.FS.Create(name, category)) })
+	directory, _ := fs.OpenDir(fs.PathDir(name))
+	return file, errors.Join(directory.Sync(), directory.Close())
 }
 
 func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {

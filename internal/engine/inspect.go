@@ -54,7 +54,7 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	if err == nil {
 		_, err = verifyManifest(fs, directory)
 	}
-	e := newEngine(Options{FS: fs, Directory: directory}, getDefaultTuning())
+	e := newEngine(Options{FS: fs, Directory: directory})
 	defer e.cancel(ErrClosed)
 	e.pebbleOptions.ReadOnly, e.pebbleOptions.DisableConsistencyCheck = true, true
 	if err == nil {

@@ -30,7 +30,7 @@ type Installer struct {
 func (e *Engine) NewInstaller(span keyspace.Span) *Installer {
 	return &Installer{
 		span:        span,
-		writer:      tableWriter{engine: e, tableSize: uint64(e.tuning.tableSize)},
+		writer:      tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize)},
 		expiryTimes: newExpiryHistogram(),
 	}
 }

@@ -108,7 +108,7 @@ func (e *Engine) runMaintenance() {
 			}
 		}
 		hasRewrite := current != nil || s.hasExpiryCandidate()
-		if !hasRewrite || e.GetStats().Level0Depth >= uint64(2*e.tuning.level0Depth) {
+		if !hasRewrite || e.GetStats().Level0Depth >= uint64(2*e.tuning.Level0Depth) {
 			s.startCompactions()
 		}
 		if s.runningCount.Load() == 0 && !s.hasFailed.Load() {

@@ -19,16 +19,21 @@ type pinnedIterator struct {
 }
 
 func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) {
-	if err := e.beginCall(); err != nil {
-		return pinnedIterator{}, err
-	}
-	defer e.calls.Done()
-	iterator, err := e.db.NewIter(options)
-	if err != nil {
-		return pinnedIterator{}, e.checkError(err)
-	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.ctx.Err() != nil {
+		return pinnedIterator{}, context.Cause(e.ctx)
+	}
+	var iterator *pebble.Iterator
+	var err error
+	if e.previousTables != nil {
+		iterator, err = e.previousTables.Clone(pebble.CloneOptions{IterOptions: options})
+	} else {
+		iterator, err = e.db.NewIter(options)
+	}
+	if err != nil {
+		return pinnedIterator{}, err
+	}
 	e.iterators[iterator] = struct{}{}
 	return pinnedIterator{e, iterator}, nil
 }

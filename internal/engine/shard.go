@@ -62,7 +62,7 @@ func (s *shard) unlock() { <-s.lock }
 // setHistogram records the stored histogram of a locked shard.
 func (e *Engine) setHistogram(shard *shard, histogram *expiryHistogram) {
 	shard.histogram = histogram
-	if histogram.expiredBytes >= e.tuning.minExpiredBytes {
+	if histogram.expiredBytes >= e.tuning.MinExpiredBytes {
 		e.scheduler.addExpiryCandidate(shard)
 	}
 }

@@ -24,33 +24,34 @@ const (
 	maxReserve     = 512 << 20
 )
 
-// tuning holds the sizes that tests reduce. journal/engine-compaction.md and
+// Tuning holds the sizes that tests and benchmarks vary. journal/engine-compaction.md and
 // journal/expiry.md have the measurements behind the defaults.
-type tuning struct {
-	// level0Depth is the number of overlapping flushes that starts a compaction.
-	level0Depth int
-	// baseLevelFactor is the size of the level below 0, in memtable budgets.
-	baseLevelFactor int64
-	tableSize       int64
-	blockSize       int
-	compression     *sstable.CompressionProfile
+type Tuning struct {
+	// Level0Depth is the number of overlapping flushes that starts a compaction.
+	Level0Depth int
+	// BaseLevelFactor is the size of the level below 0, in memtable budgets.
+	BaseLevelFactor int64
+	TableSize       int64
+	BlockSize       int
+	Compression     *sstable.CompressionProfile
 	// A shard is rewritten when its expired records reach both limits.
-	expiredPercent, minExpiredBytes uint64
-	// rewriteChunkSize bounds the bytes that a rewrite reads while it blocks
+	ExpiredPercent, MinExpiredBytes uint64
+	// RewriteChunkSize bounds the bytes that a rewrite reads while it blocks
 	// the shard's flush.
-	rewriteChunkSize int
+	RewriteChunkSize int
 }
 
-func getDefaultTuning() tuning {
-	return tuning{
-		level0Depth:      8,
-		baseLevelFactor:  16,
-		tableSize:        8 << 20,
-		blockSize:        4 << 10,
-		compression:      sstable.MinLZCompression,
-		expiredPercent:   25,
-		minExpiredBytes:  64 << 10,
-		rewriteChunkSize: 16 << 20,
+// GetDefaultTuning returns the production values.
+func GetDefaultTuning() Tuning {
+	return Tuning{
+		Level0Depth:      8,
+		BaseLevelFactor:  16,
+		TableSize:        8 << 20,
+		BlockSize:        4 << 10,
+		Compression:      sstable.MinLZCompression,
+		ExpiredPercent:   25,
+		MinExpiredBytes:  64 << 10,
+		RewriteChunkSize: 16 << 20,
 	}
 }
 
@@ -70,10 +71,10 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		DisableTableStats: true,
 		// Pebble compacts at half of this depth. The file count grows with the
 		// shard count and is no reason to compact.
-		L0CompactionThreshold:      2 * e.tuning.level0Depth,
+		L0CompactionThreshold:      2 * e.tuning.Level0Depth,
 		L0CompactionFileThreshold:  math.MaxInt32,
 		L0StopWritesThreshold:      math.MaxInt32,
-		LBaseMaxBytes:              e.tuning.baseLevelFactor * cmp.Or(e.options.MemtableBudget, defaultMemtableBudget),
+		LBaseMaxBytes:              e.tuning.BaseLevelFactor * cmp.Or(e.options.MemtableBudget, defaultMemtableBudget),
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 		Logger:                     pebbleLogger{e},
 		EventListener: &pebble.EventListener{
@@ -82,15 +83,15 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:    e.tuning.blockSize,
+		BlockSize:    e.tuning.BlockSize,
 		FilterPolicy: bloom.FilterPolicy(10),
-		Compression:  func() *sstable.CompressionProfile { return e.tuning.compression },
+		Compression:  func() *sstable.CompressionProfile { return e.tuning.Compression },
 	}
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = e.tuning.tableSize
+		options.TargetFileSizes[level] = e.tuning.TableSize
 	}
 	options.Experimental.CompactionScheduler = e.scheduler
-	options.Experimental.L0CompactionConcurrency = e.tuning.level0Depth + 2
+	options.Experimental.L0CompactionConcurrency = e.tuning.Level0Depth + 2
 	options.Experimental.CompactionDebtConcurrency = math.MaxUint64
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 	options.Experimental.ReadSamplingMultiplier = -1

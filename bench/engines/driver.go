@@ -1,0 +1,212 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// store is one variant. Only getRecord and getCounters are called concurrently.
+type store interface {
+	applyWrite(write write, index, shardTime uint64) error
+	// isInMemtable reports whether a lookup is answered without the tables.
+	isInMemtable(shard int, key []byte) bool
+	getRecord(key []byte) ([]byte, error)
+	getCounters() counters
+	close() error
+}
+
+type counters struct{ wal, flush, compaction, expiry, manifest, tableBytes, level0Depth uint64 }
+
+// report has bytes and microseconds per replica write, unless a name says otherwise.
+type report struct {
+	Variant    string  `json:"variant"`
+	WAL        float64 `json:"wal"`
+	Flush      float64 `json:"flush"`
+	Compaction float64 `json:"compaction"`
+	Expiry     float64 `json:"expiry"`
+	Manifest   float64 `json:"manifest"`
+	// Device is the kernel's count of the process's output.
+	Device float64 `json:"device"`
+	// WriteCPU excludes the lookup threads, and includes the workload generator.
+	WriteCPU        float64 `json:"write_cpu_us"`
+	LookupsPerWrite float64 `json:"lookups_per_write"`
+	CPUPerLookup    float64 `json:"cpu_us_per_lookup"`
+	MeanTableMB     float64 `json:"mean_table_mb"`
+	MaxTableMB      float64 `json:"max_table_mb"`
+	MeanLevel0Depth float64 `json:"mean_level0_depth"`
+	WritesPerSecond float64 `json:"writes_per_second"`
+}
+
+type lookup struct {
+	key       []byte
+	mustExist bool
+}
+
+type driver struct {
+	config
+	store     store
+	generator *generator
+	index     uint64
+}
+
+func newDriver(c config, store store) *driver {
+	return &driver{config: c, store: store, generator: newGenerator(c), index: 1}
+}
+
+func getUsage(who int) (cpu time.Duration, outputBytes uint64) {
+	var usage unix.Rusage
+	_ = unix.Getrusage(who, &usage) // Fails only for an invalid who.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), uint64(usage.Oublock) * 512
+}
+
+// runWrites applies writeCount writes, with the leader's share of lookups.
+func (d *driver) runWrites(writeCount uint64) (*report, error) {
+	const lookupThreadCount, lookupBatchSize, sampleCount = 4, 64, 200
+	group, ctx := errgroup.WithContext(context.Background())
+	batches := make(chan []lookup, lookupThreadCount)
+	var lookupCPU, evictionCPU atomic.Int64
+	for range lookupThreadCount {
+		group.Go(func() error { return measureThread(&lookupCPU, func() error { return d.runLookups(batches) }) })
+	}
+	done := make(chan struct{})
+	if d.evictPageCache {
+		group.Go(func() error {
+			return measureThread(&evictionCPU, func() error { return evictTables(d.directory, done) })
+		})
+	}
+	result := &report{Variant: d.variant}
+	before, startTime := d.store.getCounters(), time.Now()
+	cpuBefore, outputBefore := getUsage(unix.RUSAGE_SELF)
+	var batch []lookup
+	var lookupCount, executedCount uint64
+	addLookup := func(write write) {
+		if d.store.isInMemtable(write.shard, write.key) {
+			return
+		}
+		if lookupCount++; d.lookupSampling == 0 || lookupCount%d.lookupSampling != 0 {
+			return
+		}
+		if batch = append(batch, lookup{bytes.Clone(write.key), write.expiresAt == 0}); len(batch) == lookupBatchSize {
+			select {
+			case batches <- batch:
+			case <-ctx.Done():
+			}
+			batch, executedCount = nil, executedCount+lookupBatchSize
+		}
+	}
+	group.Go(func() error {
+		defer close(batches)
+		defer close(done)
+		for i := uint64(0); i < writeCount && ctx.Err() == nil; i++ {
+			if err := d.applyNextWrite(addLookup); err != nil {
+				return err
+			}
+			if i*sampleCount/writeCount != (i+1)*sampleCount/writeCount {
+				sample := d.store.getCounters()
+				result.MeanTableMB += float64(sample.tableBytes) / 1e6 / sampleCount
+				result.MaxTableMB = max(result.MaxTableMB, float64(sample.tableBytes)/1e6)
+				result.MeanLevel0Depth += float64(sample.level0Depth) / sampleCount
+			}
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	after := d.store.getCounters()
+	cpuAfter, outputAfter := getUsage(unix.RUSAGE_SELF)
+	getPerWrite := func(count uint64) float64 { return float64(count) / float64(max(writeCount, 1)) }
+	result.WAL, result.Flush = getPerWrite(after.wal-before.wal), getPerWrite(after.flush-before.flush)
+	result.Compaction, result.Expiry = getPerWrite(after.compaction-before.compaction), getPerWrite(after.expiry-before.expiry)
+	result.Manifest, result.Device = getPerWrite(after.manifest-before.manifest), getPerWrite(outputAfter-outputBefore)
+	result.WriteCPU = getPerWrite(uint64(int64(cpuAfter-cpuBefore)-lookupCPU.Load()-evictionCPU.Load())) / 1000
+	result.LookupsPerWrite = getPerWrite(lookupCount)
+	result.CPUPerLookup = float64(lookupCPU.Load()) / 1000 / float64(max(executedCount, 1))
+	result.WritesPerSecond = float64(writeCount) / time.Since(startTime).Seconds()
+	return result, nil
+}
+
+// applyNextWrite applies one write. A leader looks its key up first, and serves
+// one read for every four writes.
+func (d *driver) applyNextWrite(addLookup func(write)) error {
+	g := d.generator
+	d.index++
+	shardTime, version := startTimeMs+d.index*1000/writesPerSecond, d.accountCount+d.index/shardCount
+	if d.index%4 == 0 {
+		if account := g.drawAccount(); account%shardCount%replicaCount == 0 {
+			addLookup(g.makeBalance(account, version))
+		}
+	}
+	var next write
+	switch account := g.drawAccount(); d.index % 4 {
+	case 0:
+		next = g.makeHold(account, version)
+	case 1:
+		next = g.makeToken(account, version, shardTime)
+	default:
+		next = g.makeBalance(account, version)
+	}
+	if next.shard%replicaCount == 0 {
+		addLookup(next)
+	}
+	return d.store.applyWrite(next, d.index, shardTime)
+}
+
+func (d *driver) runLookups(batches <-chan []lookup) error {
+	for batch := range batches {
+		for _, lookup := range batch {
+			record, err := d.store.getRecord(lookup.key)
+			if err != nil {
+				return err
+			}
+			// The write of a token may overtake its lookup.
+			if lookup.mustExist && record == nil {
+				return fmt.Errorf("key %q is missing", lookup.key)
+			}
+		}
+	}
+	return nil
+}
+
+// measureThread runs work on a thread of its own and adds its CPU time to total.
+func measureThread(total *atomic.Int64, work func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	before, _ := getUsage(unix.RUSAGE_THREAD)
+	err := work()
+	after, _ := getUsage(unix.RUSAGE_THREAD)
+	total.Add(int64(after - before))
+	return err
+}
+
+func evictTables(directory string, done <-chan struct{}) error {
+	for {
+		paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			// A table may have been deleted since the listing.
+			if file, err := os.Open(path); err == nil {
+				_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+				_ = file.Close()
+			}
+		}
+		select {
+		case <-done:
+			return nil
+		case <-time.After(2 * time.Second):
+		}
+	}
+}
