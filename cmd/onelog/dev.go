@@ -42,6 +42,8 @@ its command in DATA_DIR/cluster.json restarts it. Flags after -- go to every nod
 	flags.IntVar(&options.ReplicaCount, "replicas", devcluster.DefaultReplicaCount, "replicas per shard; the default is limited to --nodes")
 	flags.StringVar(&options.DataDirectory, "data-dir", "onelog-data", "directory for the nodes' data and logs")
 	flags.IntVar(&options.BasePort, "base-port", defaultDevBasePort, "first port; each node uses three")
+	flags.IntVar(&options.Scatter, "scatter", 1, "placement of a new cluster: see init")
+	flags.BoolVar(&options.RandomPlacement, "random-placement", false, "placement of a new cluster: see init")
 	return command
 }
 

@@ -40,6 +40,9 @@ type Options struct {
 	// BasePort is the first of three ports per node. 0 means that of the
 	// existing data, or else free ports.
 	BasePort int
+	// Scatter and RandomPlacement apply to a new cluster: see cluster.InitOptions.
+	Scatter         int
+	RandomPlacement bool
 	// ServerArguments go to every node, and override the generated arguments.
 	ServerArguments []string
 	// GetNodeArguments, if set, returns further arguments for one node.
@@ -159,12 +162,15 @@ func (c *Cluster) initializeOnce(ctx context.Context) error {
 		return err
 	}
 	_, err := cluster.Initialize(ctx, cluster.InitOptions{
-		Addresses:    c.GetEndpoints(),
-		ShardCount:   c.shape.ShardCount,
-		ReplicaCount: c.shape.ReplicaCount,
-		Dial:         c.dialer.Dial,
+		Addresses:       c.GetEndpoints(),
+		ShardCount:      c.shape.ShardCount,
+		ReplicaCount:    c.shape.ReplicaCount,
+		Scatter:         c.options.Scatter,
+		RandomPlacement: c.options.RandomPlacement,
+		Dial:            c.dialer.Dial,
 	})
-	if err != nil {
+	// An earlier start may have ended before it recorded the initialization.
+	if err != nil && !errors.Is(err, cluster.ErrAlreadyInitialized) {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}
 	c.shape.Initialized = true
@@ -237,9 +243,12 @@ func (c *Cluster) copyNodes() []Node {
 }
 
 // GetEndpoints returns the client addresses of all nodes in ID order.
-func (c *Cluster) GetEndpoints() []string {
+func (c *Cluster) GetEndpoints() []string { return ListEndpoints(c.GetNodes()) }
+
+// ListEndpoints returns the client addresses of nodes.
+func ListEndpoints(nodes []Node) []string {
 	var endpoints []string
-	for _, node := range c.GetNodes() {
+	for _, node := range nodes {
 		endpoints = append(endpoints, node.ClientAddress)
 	}
 	return endpoints

@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	batchInFlight    = 1 << 15
+	batchWorkerCount = 4
+	batchTimeout     = 2 * time.Minute
+	minRetryDelay    = 20 * time.Millisecond
+	progressInterval = 2 * time.Second
+)
+
+// batchItem is one request of the preload or of the final check.
+type batchItem struct {
+	request *onelogv1.Request
+	// visit, if set, receives one result per operation. It runs concurrently.
+	visit func(results []*onelogv1.Result)
+}
+
+// runBatch sends the items with indexes [0, count) as fast as the store answers.
+// It skips an item without a request, and fails if a request is not applied.
+func (l *Load) runBatch(ctx context.Context, label string, count int, getItem func(index int) batchItem) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var finishedCount atomic.Int64
+	stopProgress := startTicker(progressInterval, func() {
+		fmt.Fprintf(l.Progress, "%s: %d%% of %d\n", label, finishedCount.Load()*100/int64(max(count, 1)), count)
+	})
+	defer stopProgress()
+	var group sync.WaitGroup
+	for worker := range batchWorkerCount {
+		group.Go(func() {
+			slots := make(chan struct{}, max(l.limitInFlight(batchInFlight)/batchWorkerCount, 1))
+			deadlines := deadlineSource{parent: ctx, timeout: batchTimeout}
+			for index := worker; index < count && ctx.Err() == nil; index += batchWorkerCount {
+				finishedCount.Add(1)
+				item := getItem(index)
+				if item.request == nil {
+					continue
+				}
+				slots <- struct{}{}
+				submitUntilAdmitted(deadlines.getContext(l.getTime()), l.target.Setup, item.request, func(response *onelogv1.Response) {
+					if operations := item.request.Operations; response.Outcome != outcomeApplied || len(response.Results) != len(operations) {
+						cancel(fmt.Errorf("key %s: %s with %d results: %s", operations[0].Key, response.Outcome, len(response.Results), response.Error.GetMessage()))
+					} else if item.visit != nil {
+						item.visit(response.Results)
+					}
+					<-slots
+				})
+			}
+			for range cap(slots) {
+				slots <- struct{}{}
+			}
+		})
+	}
+	group.Wait()
+	if err := context.Cause(ctx); err != nil {
+		return fmt.Errorf("%s: %w", label, err)
+	}
+	return nil
+}
+
+// submitUntilAdmitted sends request again after each refusal for overload.
+func submitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.Request, done func(*onelogv1.Response)) {
+	driver.Submit(ctx, request, func(response *onelogv1.Response) {
+		if classifyResponse(response) == resultRefused && ctx.Err() == nil {
+			time.AfterFunc(drawRetryDelay(), func() { submitUntilAdmitted(ctx, driver, request, done) })
+		} else {
+			done(response)
+		}
+	})
+}
+
+func drawRetryDelay() time.Duration { return minRetryDelay + rand.N(4*minRetryDelay) }
+
+// startTicker calls tick at each interval until stop is called. stop waits for
+// a call in progress.
+func startTicker(interval time.Duration, tick func()) (stop func()) {
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				tick()
+			case <-stopping:
+				return
+			}
+		}
+	}()
+	return func() {
+		close(stopping)
+		<-stopped
+	}
+}
+
+func newReadRequest(keys ...[]byte) *onelogv1.Request {
+	request := new(onelogv1.Request)
+	for _, key := range keys {
+		request.Operations = append(request.Operations, &onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_GET, Key: key})
+	}
+	return request
+}
+
+// newKeyBuffer returns an empty buffer that fits most keys.
+func newKeyBuffer() []byte { return make([]byte, 0, 48) }

@@ -1,0 +1,197 @@
+// Package bench generates load, measures it and verifies every answer.
+//
+// Generators build requests on a Poisson schedule and hand them to a Driver.
+// Each answer is checked against the model, which holds what the acknowledged
+// writes imply, and then goes to the recorder. After the load, every touched key
+// is read back. The accounts must have no other writer during a run.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Driver sends requests to a store. *client.Client is one.
+type Driver interface {
+	// Submit calls done exactly once, at the latest soon after ctx ends. It does
+	// not use request after that call. done does not block.
+	Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response))
+}
+
+// Target is the store under test.
+type Target struct {
+	// Drivers take turns to carry the load.
+	Drivers []Driver
+	// Setup carries the preload and the final check.
+	Setup Driver
+	// ShardCount maps keys to shards for the per-shard figures.
+	ShardCount uint32
+	// Monitor, if set, measures the server processes.
+	Monitor *Monitor
+}
+
+// Config describes a load. A zero field means the default, unless noted.
+type Config struct {
+	Workload string
+	// Rate is in writes per second, and reads come on top. For workloads that
+	// mostly read it is in requests per second. 0 saturates.
+	Rate float64
+	// Warmup precedes Duration, and is not measured. Only Run uses them.
+	Warmup, Duration time.Duration
+	// The accounts are [FirstKey, FirstKey+KeyCount).
+	FirstKey, KeyCount uint64
+	Seed               uint64
+	// ValueSize replaces the size of the workload's values.
+	ValueSize int
+	// Each account is preloaded with RecordCount records of RecordSize bytes.
+	RecordCount, RecordSize int
+	TokenTTL                time.Duration
+	// Timeout bounds each request with its retries.
+	Timeout time.Duration
+	// MaxInFlight is the concurrency at saturation. At a fixed rate, arrivals
+	// beyond it are dropped and count as errors.
+	MaxInFlight    int
+	GeneratorCount int
+	// SendInterval is the shortest sleep of a generator. It is part of the latency.
+	SendInterval time.Duration
+	// SubsetShards get latency figures of their own.
+	SubsetShards []uint32
+	// Progress receives a line of text every few seconds.
+	Progress io.Writer
+}
+
+// The defaults of Config.
+const (
+	DefaultWorkload     = "payments"
+	DefaultTokenTTL     = 2 * time.Minute
+	DefaultTimeout      = 30 * time.Second
+	DefaultSendInterval = 100 * time.Microsecond
+)
+
+const (
+	maxKeyCount       = math.MaxInt32
+	maxRate           = 100e6
+	maxGeneratorCount = 256
+	// maxInFlightLimit keeps the sum of an account's pending amounts in 32 bits.
+	maxInFlightLimit   = 1 << 22
+	saturationInFlight = 1 << 16
+	openLoopInFlight   = 1 << 19
+	inFlightBytes      = 256 << 20
+	// minValueSize holds the stamp from which a value is regenerated.
+	minValueSize = 8
+	// generatorRate is the request rate that one generator sustains with slack.
+	generatorRate = 200_000
+)
+
+// AddFlags binds the fields that every load command has to flags.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Workload, "workload", DefaultWorkload, "one of "+strings.Join(GetWorkloadNames(), ", "))
+	flags.Float64Var(&c.Rate, "rate", c.Rate, "writes per second, with reads on top (requests per second if the workload mostly reads); 0 saturates")
+	flags.DurationVar(&c.Duration, "duration", cmp.Or(c.Duration, 30*time.Second), "measured time")
+	flags.DurationVar(&c.Warmup, "warmup", cmp.Or(c.Warmup, 3*time.Second), "unmeasured time before it")
+	flags.Uint64Var(&c.KeyCount, "keys", c.KeyCount, "preloaded accounts; 0 means 10000000, but 100000 for scan and 1000 for large-value")
+	flags.Uint64Var(&c.FirstKey, "first-key", 0, "number of the first account; concurrent runs need disjoint ranges")
+	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the arrival times, the accounts and the request types")
+	flags.IntVar(&c.RecordCount, "records", 0, "further records to preload per account; 0 means none, but 20 for scan")
+	flags.IntVar(&c.RecordSize, "record-size", defaultTokenSize, "bytes per preloaded record")
+	flags.DurationVar(&c.TokenTTL, "token-ttl", DefaultTokenTTL, "lifetime of tokens and stored responses")
+	flags.DurationVar(&c.Timeout, "timeout", DefaultTimeout, "timeout of one request with its retries")
+	flags.IntVar(&c.MaxInFlight, "max-in-flight", 0, fmt.Sprintf("unanswered requests; 0 means %d at saturation, else %d, and fewer for large values", saturationInFlight, openLoopInFlight))
+	flags.IntVar(&c.GeneratorCount, "generators", 0, "goroutines that send requests; 0 chooses by the rate")
+	flags.DurationVar(&c.SendInterval, "send-interval", DefaultSendInterval, "shortest sleep of a generator; it counts as latency")
+}
+
+// plan is a validated Config, with its defaults and its workload.
+type plan struct {
+	Config
+	workload
+}
+
+// Validate reports whether the configuration can run.
+func (c Config) Validate() error {
+	_, err := newPlan(c)
+	return err
+}
+
+func newPlan(c Config) (plan, error) {
+	c.Workload = cmp.Or(c.Workload, DefaultWorkload)
+	w, found := workloads[c.Workload]
+	if !found {
+		return plan{}, fmt.Errorf("workload is %q, expected one of %s", c.Workload, strings.Join(GetWorkloadNames(), ", "))
+	}
+	if err := c.checkRanges(); err != nil {
+		return plan{}, err
+	}
+	c.KeyCount = cmp.Or(c.KeyCount, w.defaultKeyCount)
+	if w.singleKey {
+		c.KeyCount = 1
+	}
+	if c.ValueSize != 0 {
+		w.holdSize, w.tokenSize = c.ValueSize, c.ValueSize
+		if w.isReadOnly() {
+			c.RecordSize, w.defaultRecordCount = c.ValueSize, max(w.defaultRecordCount, 1)
+			w.weights[readRecord], w.weights[readBalance] = w.weights[readBalance], 0
+		}
+	}
+	c.RecordCount = cmp.Or(c.RecordCount, w.defaultRecordCount)
+	c.RecordSize = cmp.Or(c.RecordSize, defaultTokenSize)
+	if size := c.RecordCount * c.RecordSize; size > request.MaxRequestSize/2 {
+		return plan{}, fmt.Errorf("%d records of %d bytes are %d bytes per account, expected at most %d", c.RecordCount, c.RecordSize, size, request.MaxRequestSize/2)
+	}
+	c.TokenTTL = cmp.Or(c.TokenTTL, DefaultTokenTTL)
+	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
+	c.SendInterval = cmp.Or(c.SendInterval, DefaultSendInterval)
+	if c.Progress == nil {
+		c.Progress = io.Discard
+	}
+	p := plan{c, w}
+	inFlight, generatorCount := openLoopInFlight, int(math.Ceil(w.getRequestRate(c.Rate)/generatorRate))
+	if c.Rate == 0 {
+		inFlight, generatorCount = saturationInFlight, 4
+	}
+	p.MaxInFlight = cmp.Or(c.MaxInFlight, p.limitInFlight(inFlight))
+	p.GeneratorCount = min(cmp.Or(c.GeneratorCount, min(generatorCount, max(runtime.GOMAXPROCS(0)/2, 1))), p.MaxInFlight)
+	return p, nil
+}
+
+// limitInFlight lowers count until the values in flight fit into inFlightBytes.
+func (p *plan) limitInFlight(count int) int {
+	return min(count, inFlightBytes/max(p.holdSize, p.tokenSize, p.RecordCount*p.RecordSize, 1))
+}
+
+func (c Config) checkRanges() error {
+	for _, field := range []struct {
+		name            string
+		value, min, max float64
+	}{
+		{"rate", c.Rate, 0.001, maxRate},
+		{"key count", float64(c.KeyCount), 1, maxKeyCount},
+		{"first key", float64(c.FirstKey), 1, 1e15},
+		{"value size", float64(c.ValueSize), minValueSize, request.MaxValueSize},
+		{"record count", float64(c.RecordCount), 1, request.MaxOperationCount - 1},
+		{"record size", float64(c.RecordSize), minValueSize, request.MaxValueSize},
+		{"in-flight limit", float64(c.MaxInFlight), 1, maxInFlightLimit},
+		{"generator count", float64(c.GeneratorCount), 1, maxGeneratorCount},
+		{"token TTL in seconds", c.TokenTTL.Seconds(), 0.001, 365 * 86400},
+		{"timeout in seconds", c.Timeout.Seconds(), 0.001, 1800},
+		{"send interval in seconds", c.SendInterval.Seconds(), 1e-9, 1},
+		{"warm-up in seconds", c.Warmup.Seconds(), 0, 86400},
+		{"duration in seconds", c.Duration.Seconds(), 0.001, 30 * 86400},
+	} {
+		if inRange := field.value >= field.min && field.value <= field.max; field.value != 0 && !inRange {
+			return fmt.Errorf("%s is %.15g, expected %.15g to %.15g", field.name, field.value, field.min, field.max)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/rpc"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// maxOutstandingBytes is high, so that Config.MaxInFlight is the effective bound.
+	maxOutstandingBytes = 1 << 30
+	maxClientCount      = 100_000
+	connectTimeout      = 10 * time.Second
+	connectConcurrency  = 32
+	// blockingWorkerCount is the concurrency of the unary and HTTP interfaces.
+	blockingWorkerCount = 1024
+)
+
+// Interfaces lists the values of ConnectOptions.Interface, the default first.
+var Interfaces = []string{"stream", "unary"}
+
+// ConnectOptions configures Connect.
+type ConnectOptions struct {
+	Client client.Config
+	// Interface carries the load. The preload and the final check always use the Go client.
+	Interface string
+	// ClientCount is the number of separate Go clients, for the stream interface.
+	ClientCount int
+}
+
+// Connection is a Target for a OneLog cluster.
+type Connection struct {
+	Target
+	// Routing is the placement at the time of Connect.
+	Routing *onelogv1.Routing
+
+	dialer  rpc.Dialer
+	nodes   *cluster.Connections
+	closers []func()
+}
+
+// Connect connects to a cluster. The caller must call Close.
+func Connect(ctx context.Context, options ConnectOptions) (*Connection, error) {
+	switch {
+	case !slices.Contains(Interfaces, options.Interface):
+		return nil, fmt.Errorf("interface is %q, expected one of %s", options.Interface, strings.Join(Interfaces, ", "))
+	case options.ClientCount < 1 || options.ClientCount > maxClientCount:
+		return nil, fmt.Errorf("client count is %d, expected 1 to %d", options.ClientCount, maxClientCount)
+	case options.ClientCount > 1 && options.Interface != "stream":
+		return nil, fmt.Errorf("client count is %d, but interface %s has no Go clients", options.ClientCount, options.Interface)
+	}
+	options.Client.MaxOutstandingBytes = maxOutstandingBytes
+	c := &Connection{dialer: rpc.Dialer{Network: network.TCP{}, TLS: options.Client.TLS}}
+	c.nodes = cluster.NewConnections(c.dialer.Dial)
+	c.closers = append(c.closers, c.nodes.Close)
+	if err := c.connectDrivers(ctx, options); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions) (err error) {
+	clients, err := c.connectClients(ctx, options)
+	if err != nil {
+		return err
+	}
+	if c.Routing, err = c.fetchRouting(ctx, options.Client.Endpoints); err != nil {
+		return err
+	}
+	c.Setup, c.ShardCount = clients[0], uint32(len(c.Routing.Shards))
+	var execute Execute
+	switch options.Interface {
+	case "unary":
+		execute, err = c.connectUnary()
+	default:
+		c.Drivers = clients
+	}
+	if execute != nil {
+		driver := NewWorkerDriver(blockingWorkerCount, execute)
+		c.Drivers, c.closers = []Driver{driver}, append(c.closers, driver.Close)
+	}
+	return err
+}
+
+func (c *Connection) connectClients(ctx context.Context, options ConnectOptions) ([]Driver, error) {
+	clients := make([]*client.Client, options.ClientCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectConcurrency)
+	for index := range clients {
+		group.Go(func() (err error) {
+			clients[index], err = client.New(ctx, options.Client)
+			return err
+		})
+	}
+	err := group.Wait()
+	var drivers []Driver
+	for _, connected := range clients {
+		if connected != nil {
+			drivers, c.closers = append(drivers, connected), append(c.closers, func() { connected.Close() })
+		}
+	}
+	return drivers, err
+}
+
+func (c *Connection) dialKV(address string) (onelogv1.KVClient, error) {
+	connection, err := c.dialer.Dial(address)
+	if err != nil {
+		return nil, err
+	}
+	c.closers = append(c.closers, func() { connection.Close() })
+	return onelogv1.NewKVClient(connection), nil
+}
+
+func (c *Connection) fetchRouting(ctx context.Context, endpoints []string) (*onelogv1.Routing, error) {
+	var errs []error
+	for _, endpoint := range endpoints {
+		node, err := c.dialKV(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		routing, err := node.GetRouting(ctx, &onelogv1.GetRoutingRequest{})
+		cancel()
+		if err == nil {
+			return routing, nil
+		}
+		errs = append(errs, fmt.Errorf("get routing from %s: %w", endpoint, err))
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (c *Connection) connectUnary() (Execute, error) {
+	var nodes []onelogv1.KVClient
+	for _, descriptor := range c.Routing.Nodes {
+		node, err := c.dialKV(descriptor.ClientAddress)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, node)
+	}
+	return newUnaryExecute(nodes), nil
+}
+
+// MonitorNodes makes the target measure the nodes of a cluster file, which it
+// reads again for every sample, because a restart changes a node's PID.
+func (c *Connection) MonitorNodes(clusterFile string) error {
+	nodes, err := devcluster.ReadFile(clusterFile)
+	if err != nil {
+		return err
+	}
+	c.Monitor, err = NewMonitor(filepath.Dir(clusterFile), func() []Server {
+		current, err := devcluster.ReadFile(clusterFile)
+		if err != nil {
+			current = nodes
+		}
+		servers := make([]Server, len(current))
+		for index, node := range current {
+			servers[index] = Server{PID: node.PID, GetCounters: func(ctx context.Context) (map[string]uint64, error) {
+				status, err := c.nodes.GetNode(node.ClientAddress).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true})
+				return status.GetCounters(), err
+			}}
+		}
+		return servers
+	})
+	return err
+}
+
+// FindShards returns the shards whose placement, preferred leader first, matches.
+func (c *Connection) FindShards(matches func(shard uint32, nodeIDs []uint32) bool) []uint32 {
+	var shards []uint32
+	for index, placement := range c.Routing.Shards {
+		if shard := uint32(index + 1); matches(shard, placement.NodeIds) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// Close closes all connections. No request may be in flight.
+func (c *Connection) Close() {
+	for _, closeOne := range slices.Backward(c.closers) {
+		closeOne()
+	}
+}

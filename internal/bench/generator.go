@@ -1,0 +1,154 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxSleep bounds the reaction to a new rate and to the end of the load.
+	maxSleep = 10 * time.Millisecond
+	// maxBurstCount bounds the requests between two readings of the clock.
+	maxBurstCount = 256
+	// maxCatchUp bounds how long a late generator goes on after the end of the load.
+	maxCatchUp = 2 * time.Second
+	// deadlineInterval is how long requests share one context.
+	deadlineInterval = 50 * time.Millisecond
+)
+
+// deadlineSource gives each request a context with a timeout, without a timer
+// per request. It is not safe for concurrent use.
+type deadlineSource struct {
+	parent    context.Context
+	timeout   time.Duration
+	current   context.Context
+	refreshAt time.Duration
+	// cancel is never called: each context ends by its timeout or with parent.
+	cancel context.CancelFunc
+}
+
+func (d *deadlineSource) getContext(now time.Duration) context.Context {
+	if now >= d.refreshAt {
+		d.current, d.cancel = context.WithTimeout(d.parent, d.timeout+deadlineInterval)
+		d.refreshAt = now + deadlineInterval
+	}
+	return d.current
+}
+
+// generator sends an equal share of the load from one goroutine.
+type generator struct {
+	load        *Load
+	random      *rand.Rand
+	ranks       zipf
+	kinds       []callKind
+	sleeper     *sleeper
+	deadlines   deadlineSource
+	stampSource uint64
+	driverIndex int
+	maxInFlight int64
+
+	_        [64]byte // callbacks write inFlight
+	inFlight atomic.Int64
+	_        [64]byte
+}
+
+func newGenerator(ctx context.Context, load *Load, index int) (*generator, error) {
+	sleeper, err := newSleeper()
+	return &generator{
+		load:        load,
+		random:      rand.New(rand.NewPCG(load.Seed, uint64(index))),
+		ranks:       newZipf(load.KeyCount),
+		kinds:       load.buildKindTable(),
+		sleeper:     sleeper,
+		deadlines:   deadlineSource{parent: ctx, timeout: load.Timeout},
+		stampSource: load.dataset.runID + uint64(index)<<48,
+		driverIndex: index % len(load.target.Drivers),
+		maxInFlight: int64((load.MaxInFlight + index) / load.GeneratorCount),
+	}, err
+}
+
+// generateLoad returns once the load has ended and all its answers have arrived.
+func (g *generator) generateLoad() {
+	defer g.sleeper.closeTimer()
+	for g.load.getTime() < g.load.getEndTime() {
+		if rate := g.load.getRate(); rate == 0 {
+			g.saturateStore()
+		} else {
+			g.followSchedule(rate)
+		}
+	}
+	for g.inFlight.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// saturateStore refills the in-flight limit, or sleeps if it is reached.
+func (g *generator) saturateStore() {
+	count, now := min(g.maxInFlight-g.inFlight.Load(), maxBurstCount), g.load.getTime()
+	for range count {
+		g.sendRequest(g.drawKind(), now, now)
+	}
+	if count < maxBurstCount {
+		g.sleeper.sleepFor(g.load.SendInterval)
+	}
+}
+
+// followSchedule sends Poisson arrivals until the rate changes or the load ends.
+// The schedule never waits for answers, so a slow store cannot hide its delay.
+func (g *generator) followSchedule(rate float64) {
+	load := g.load
+	meanGap := float64(time.Second) * float64(load.GeneratorCount) / load.getRequestRate(rate)
+	// next is a float, because rounding each gap to nanoseconds would bias the rate.
+	next := float64(load.getTime()) + g.random.ExpFloat64()*meanGap
+	for {
+		now, end := load.getTime(), load.getEndTime()
+		limit := float64(min(now, end))
+		for count := 0; count < maxBurstCount && next < limit; count++ {
+			if kind := g.drawKind(); g.inFlight.Load() < g.maxInFlight {
+				g.sendRequest(kind, time.Duration(next), now)
+			} else {
+				load.recorder.addDropped(time.Duration(next), 1)
+			}
+			next += g.random.ExpFloat64() * meanGap
+		}
+		isFinished := now >= end || load.getRate() != rate
+		switch {
+		case next >= limit && isFinished:
+			return
+		case isFinished && float64(now)-next > float64(maxCatchUp):
+			load.recorder.addDropped(time.Duration(next), uint64(math.Ceil((limit-next)/meanGap)))
+			return
+		case next >= limit:
+			wait := time.Duration(min(next, float64(now+maxSleep)))
+			g.sleeper.sleepFor(max(wait, now+load.SendInterval) - load.getTime())
+		}
+	}
+}
+
+func (g *generator) drawKind() callKind { return g.kinds[g.random.IntN(len(g.kinds))] }
+
+func (g *generator) sendRequest(kind callKind, scheduled, now time.Duration) {
+	load := g.load
+	var rank uint32
+	if load.uniform {
+		rank = g.random.Uint32N(uint32(load.KeyCount))
+	} else {
+		rank = g.ranks.drawRank(g.random)
+	}
+	g.stampSource++
+	c := load.calls.Get().(*call)
+	c.callState = callState{
+		generator: g, ctx: g.deadlines.getContext(now), driver: load.target.Drivers[g.driverIndex],
+		kind: kind, rank: rank, stamp: mixBits(g.stampSource), scheduled: scheduled,
+	}
+	c.reserveState()
+	c.buildRequest()
+	if g.driverIndex++; g.driverIndex == len(load.target.Drivers) {
+		g.driverIndex = 0
+	}
+	g.inFlight.Add(1)
+	c.submitRequest()
+}

@@ -1,0 +1,181 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+)
+
+// Load is a load in progress, for callers that inject faults or change the rate.
+// Its methods must not be called concurrently.
+type Load struct {
+	plan
+	target   Target
+	dataset  dataset
+	model    model
+	recorder *recorder
+	calls    sync.Pool
+	origin   time.Time
+
+	rateBits atomic.Uint64
+	endTime  atomic.Int64
+
+	preloadDuration time.Duration
+	generators      sync.WaitGroup
+	cancelRequests  context.CancelFunc
+	stopTickers     []func()
+}
+
+// Run preloads the accounts, runs the warm-up and the measured phase, and verifies
+// the result. A wrong answer is not an error: see Report.CheckVerified.
+func Run(ctx context.Context, config Config, target Target) (*Report, error) {
+	if config.Duration <= 0 {
+		return nil, fmt.Errorf("duration is %s, expected more than 0", config.Duration)
+	}
+	load, err := Prepare(ctx, config, target)
+	if err != nil {
+		return nil, err
+	}
+	defer load.Close()
+	if err := load.Start(ctx, "warm-up"); err != nil {
+		return nil, err
+	}
+	if err := cluster.Sleep(ctx, config.Warmup); err != nil {
+		return nil, err
+	}
+	load.BeginPhase(ctx, "measure")
+	if err := cluster.Sleep(ctx, config.Duration); err != nil {
+		return nil, err
+	}
+	report := load.Finish(ctx)
+	report.Phases = nil
+	return report, context.Cause(ctx)
+}
+
+// Prepare preloads the accounts. The caller must call Close.
+func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
+	p, err := newPlan(config)
+	if err != nil {
+		return nil, err
+	}
+	if len(target.Drivers) == 0 || target.Setup == nil || target.ShardCount == 0 {
+		return nil, errors.New("the target needs drivers, a setup driver and a shard count")
+	}
+	l := &Load{
+		plan: p, target: target, origin: time.Now(), cancelRequests: func() {},
+		dataset: dataset{firstKey: p.FirstKey, keyCount: p.KeyCount, runID: rand.Uint64()},
+	}
+	if l.recorder, err = newRecorder(target.ShardCount, p.SubsetShards); err != nil {
+		return nil, err
+	}
+	l.model.accounts = make([]account, p.KeyCount)
+	l.calls.New = func() any { return newCall(l) }
+	l.SetRate(p.Rate)
+	if err := l.preloadAccounts(ctx); err != nil {
+		return nil, err
+	}
+	l.preloadDuration = l.getTime()
+	return l, nil
+}
+
+// Start starts the generators and the first phase.
+func (l *Load) Start(ctx context.Context, phaseName string) error {
+	ctx, l.cancelRequests = context.WithCancel(ctx)
+	l.endTime.Store(math.MaxInt64)
+	l.BeginPhase(ctx, phaseName)
+	l.stopTickers = append(l.stopTickers,
+		startTicker(collectInterval, func() { l.recorder.collectSamples(l.getTime() - 2*l.Timeout) }),
+		startTicker(progressInterval, func() {
+			if line, found := l.recorder.formatProgress(l.getTime()); found {
+				fmt.Fprintln(l.Progress, line)
+			}
+		}))
+	if l.target.Monitor != nil {
+		l.stopTickers = append(l.stopTickers, startTicker(monitorInterval, l.target.Monitor.readProcesses))
+	}
+	for index := range l.GeneratorCount {
+		g, err := newGenerator(ctx, l, index)
+		if err != nil {
+			return err
+		}
+		l.generators.Go(g.generateLoad)
+	}
+	return nil
+}
+
+// BeginPhase ends the current phase and starts another.
+func (l *Load) BeginPhase(ctx context.Context, name string) {
+	l.recorder.beginPhase(name, l.getTime, l.measureUsage(ctx))
+}
+
+func (l *Load) measureUsage(ctx context.Context) usage {
+	var measured usage
+	if l.target.Monitor != nil {
+		measured.servers = l.target.Monitor.takeSample(ctx)
+	}
+	measured.clientCPU = getOwnCPUTime()
+	return measured
+}
+
+// SetRate replaces Config.Rate.
+func (l *Load) SetRate(rate float64) { l.rateBits.Store(math.Float64bits(rate)) }
+
+// Finish ends the last phase, waits for the outstanding answers, and reads back
+// what the load wrote.
+func (l *Load) Finish(ctx context.Context) *Report {
+	l.recorder.beginPhase("drain", l.endLoad, l.measureUsage(ctx))
+	l.generators.Wait()
+	l.Close()
+	l.recorder.collectSamples(0)
+	report := &Report{
+		Timeline:       l.recorder.summarizeSeconds(),
+		Phases:         l.recorder.summarizePhases(),
+		Workload:       l.Workload,
+		Rate:           l.Rate,
+		KeyCount:       l.KeyCount,
+		Seed:           l.Seed,
+		MaxInFlight:    l.MaxInFlight,
+		PreloadSeconds: divideRounded(l.preloadDuration.Seconds(), 1),
+		Verification:   l.verifyState(ctx),
+		ErrorExamples:  l.recorder.errorExamples,
+	}
+	report.Figures = report.Phases[len(report.Phases)-1].Figures
+	report.Violations, report.ViolationCount = l.model.violations, l.model.violationCount
+	var answerCount uint64
+	for _, p := range l.recorder.phases {
+		answerCount += p.resultCounts[resultApplied]
+	}
+	report.Verified = answerCount > 0 && report.ViolationCount == 0 && report.Verification.Problem == ""
+	return report
+}
+
+// Close abandons the load. It is harmless after Finish.
+func (l *Load) Close() {
+	l.endLoad()
+	l.cancelRequests()
+	l.generators.Wait()
+	for _, stop := range l.stopTickers {
+		stop()
+	}
+	l.stopTickers = nil
+}
+
+// endLoad makes the generators stop, and returns the end of their schedule.
+func (l *Load) endLoad() time.Duration {
+	now := l.getTime()
+	l.endTime.Store(int64(now))
+	return now
+}
+
+func (l *Load) getTime() time.Duration { return time.Since(l.origin) }
+
+func (l *Load) getEndTime() time.Duration { return time.Duration(l.endTime.Load()) }
+
+func (l *Load) getRate() float64 { return math.Float64frombits(l.rateBits.Load()) }

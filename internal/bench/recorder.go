@@ -1,0 +1,262 @@
+package bench
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	bufferCount     = 64
+	collectInterval = 20 * time.Millisecond
+	slowLatency     = 2 * time.Second
+)
+
+type callResult uint8
+
+const (
+	resultApplied callResult = iota
+	resultConditionFailed
+	// resultRefused is "not applied" because of overload.
+	resultRefused
+	resultNotApplied
+	resultUnknown
+	callResultCount
+	// resultRetried is a refusal after which the request goes on.
+	resultRetried
+)
+
+func classifyResponse(response *onelogv1.Response) callResult {
+	switch response.Outcome {
+	case outcomeApplied:
+		return resultApplied
+	case outcomeConditionFailed:
+		return resultConditionFailed
+	case outcomeNotApplied:
+		if response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
+			return resultRefused
+		}
+		return resultNotApplied
+	default:
+		return resultUnknown
+	}
+}
+
+// sample is one finished request.
+type sample struct {
+	scheduled, finished time.Duration
+	shard               uint32
+	isWrite             bool
+	result              callResult
+}
+
+// interval accumulates a phase or one second. Throughput counts a request when it
+// finishes. All else counts it when it was scheduled, so slow requests at the end
+// of an interval are not lost.
+type interval struct {
+	start, end                            time.Duration
+	writeCount, readCount, finishedCount  uint64
+	resultCounts                          [callResultCount]uint64
+	droppedCount, slowCount, retriedCount uint64
+	writes, reads, subset, refusals       latencyHistogram
+}
+
+func (i *interval) addFinished(s *sample) {
+	i.finishedCount++
+	if s.result == resultApplied && s.isWrite {
+		i.writeCount++
+	} else if s.result == resultApplied {
+		i.readCount++
+	}
+}
+
+func (i *interval) addScheduled(s *sample, inSubset bool) {
+	latency := s.finished - s.scheduled
+	i.resultCounts[s.result]++
+	if latency > slowLatency {
+		i.slowCount++
+	}
+	switch {
+	case s.result == resultRefused:
+		i.refusals.addLatency(latency)
+		return
+	case s.isWrite:
+		i.writes.addLatency(latency)
+	default:
+		i.reads.addLatency(latency)
+	}
+	if inSubset && s.isWrite {
+		i.subset.addLatency(latency)
+	}
+}
+
+func (i *interval) getErrorCount() uint64 {
+	return i.droppedCount + i.resultCounts[resultRefused] + i.resultCounts[resultNotApplied] + i.resultCounts[resultUnknown]
+}
+
+// phase is a named interval of the load.
+type phase struct {
+	interval
+	name string
+	// lastWrites is the time of each shard's latest acknowledged write in the phase.
+	lastWrites []time.Duration
+	longestGap WriteGap
+	// usage is the cumulative resource usage at the start.
+	usage usage
+}
+
+func (p *phase) extendGap(shard uint32, now time.Duration) {
+	if gap := toMilliseconds(now - max(p.lastWrites[shard], p.start)); gap > p.longestGap.Milliseconds {
+		p.longestGap = WriteGap{Shard: shard, Milliseconds: gap}
+	}
+	p.lastWrites[shard] = max(p.lastWrites[shard], now)
+}
+
+type sampleBuffer struct {
+	sync.Mutex
+	samples []sample
+	_       [32]byte // fills a cache line
+}
+
+// recorder turns samples into figures. Callbacks only append to a buffer, chosen
+// by shard so that each shard's samples stay in order; collectSamples does the rest.
+type recorder struct {
+	buffers [bufferCount]sampleBuffer
+
+	errorMutex sync.Mutex
+	// errorExamples holds the first message of each error code.
+	errorExamples map[string]string
+
+	mutex    sync.Mutex
+	spare    []sample
+	inSubset []bool // by shard
+	// phases is ordered by time, and each ends where the next starts.
+	phases []*phase
+	// seconds[i] starts i seconds after the first phase.
+	seconds []*interval
+	// frozenCount seconds have dropped their histograms.
+	frozenCount int
+}
+
+func newRecorder(shardCount uint32, subset []uint32) (*recorder, error) {
+	r := &recorder{inSubset: make([]bool, shardCount+1), errorExamples: map[string]string{}}
+	for _, shard := range subset {
+		if shard == 0 || shard > shardCount {
+			return nil, fmt.Errorf("subset shard is %d, expected 1 to %d", shard, shardCount)
+		}
+		r.inSubset[shard] = true
+	}
+	return r, nil
+}
+
+func (r *recorder) addSample(s sample, failure *onelogv1.Error) {
+	buffer := &r.buffers[s.shard%bufferCount]
+	buffer.Lock()
+	buffer.samples = append(buffer.samples, s)
+	buffer.Unlock()
+	if failure != nil {
+		r.errorMutex.Lock()
+		defer r.errorMutex.Unlock()
+		if code := request.FormatCode(failure.Code); r.errorExamples[code] == "" {
+			r.errorExamples[code] = failure.Message
+		}
+	}
+}
+
+// addDropped counts arrivals that were never sent.
+func (r *recorder) addDropped(scheduled time.Duration, count uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.findPhase(scheduled).droppedCount += count
+	r.findSecond(scheduled).droppedCount += count
+}
+
+// beginPhase ends the current phase at the time that getTime returns.
+func (r *recorder) beginPhase(name string, getTime func() time.Duration, usage usage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := getTime()
+	if len(r.phases) > 0 {
+		r.phases[len(r.phases)-1].end = now
+	}
+	r.phases = append(r.phases, &phase{
+		interval: interval{start: now}, name: name, lastWrites: make([]time.Duration, len(r.inSubset)), usage: usage,
+	})
+}
+
+func (r *recorder) findPhase(at time.Duration) *phase {
+	index := len(r.phases) - 1
+	for index > 0 && at < r.phases[index].start {
+		index--
+	}
+	return r.phases[index]
+}
+
+func (r *recorder) findSecond(at time.Duration) *interval {
+	index := int((at - r.phases[0].start) / time.Second)
+	for index >= len(r.seconds) {
+		start := r.phases[0].start + time.Duration(len(r.seconds))*time.Second
+		r.seconds = append(r.seconds, &interval{start: start, end: start + time.Second})
+	}
+	return r.seconds[index]
+}
+
+// collectSamples empties the buffers. No sample is expected that was scheduled
+// before horizon, so earlier seconds release their histograms.
+func (r *recorder) collectSamples(horizon time.Duration) {
+	for index := range r.buffers {
+		r.collectBuffer(&r.buffers[index])
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for ; r.frozenCount < len(r.seconds) && r.seconds[r.frozenCount].end < horizon; r.frozenCount++ {
+		second := r.seconds[r.frozenCount]
+		for _, histogram := range []*latencyHistogram{&second.writes, &second.reads, &second.subset, &second.refusals} {
+			histogram.freezeSummary()
+		}
+	}
+}
+
+func (r *recorder) collectBuffer(buffer *sampleBuffer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	buffer.Lock()
+	buffer.samples, r.spare = r.spare[:0], buffer.samples
+	buffer.Unlock()
+	for index := range r.spare {
+		s := &r.spare[index]
+		if s.result == resultRetried {
+			r.findPhase(s.finished).retriedCount++
+			continue
+		}
+		r.findPhase(s.scheduled).addScheduled(s, r.inSubset[s.shard])
+		r.findSecond(s.scheduled).addScheduled(s, r.inSubset[s.shard])
+		r.findSecond(s.finished).addFinished(s)
+		finishedIn := r.findPhase(s.finished)
+		finishedIn.addFinished(s)
+		if s.isWrite && s.result <= resultConditionFailed {
+			finishedIn.extendGap(s.shard, s.finished)
+		}
+	}
+}
+
+// formatProgress describes the latest complete second, if there is one.
+func (r *recorder) formatProgress(now time.Duration) (string, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	at := now - time.Second - 2*collectInterval
+	if at < r.phases[0].start {
+		return "", false
+	}
+	var errorCount uint64
+	for _, p := range r.phases {
+		errorCount += p.getErrorCount()
+	}
+	second := r.findSecond(at)
+	writes := second.writes.getSummary()
+	return fmt.Sprintf("%-8s %4.0fs  %8d writes/s  %8d reads/s  write p50 %.2f ms  p99 %.2f ms  max %.1f ms  errors %d",
+		r.findPhase(at).name, (second.end - r.phases[0].start).Seconds(), second.writeCount, second.readCount, writes.P50, writes.P99, writes.Max, errorCount), true
+}

@@ -1,0 +1,206 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+)
+
+// Report is the result of a load. Scripts compare its JSON across releases, so
+// fields are only ever added.
+type Report struct {
+	// The long fields come first, so that the end of the output has the figures.
+	Timeline []Second `json:"timeline,omitempty"`
+	// Phases includes the warm-up.
+	Phases []Phase `json:"phases,omitempty"`
+
+	Workload       string       `json:"workload"`
+	Rate           float64      `json:"rate"`
+	KeyCount       uint64       `json:"key_count"`
+	Seed           uint64       `json:"seed"`
+	MaxInFlight    int          `json:"max_in_flight"`
+	PreloadSeconds float64      `json:"preload_seconds"`
+	Verification   Verification `json:"verification"`
+	// Figures describes the last phase.
+	Figures
+	// ErrorExamples holds one message per error code, from any phase.
+	ErrorExamples map[string]string `json:"error_examples,omitempty"`
+	// Violations describes the first wrong answers, from any phase.
+	Violations     []string `json:"violations,omitempty"`
+	ViolationCount uint64   `json:"violation_count"`
+	// Verified is true if requests were answered, every answer was right, and the
+	// final check passed.
+	Verified bool `json:"verified"`
+}
+
+// Phase is a named part of a load.
+type Phase struct {
+	Name string `json:"name"`
+	// StartSeconds is on the scale of the timeline.
+	StartSeconds float64 `json:"start_seconds"`
+	Figures
+}
+
+// Figures are the measurements of one phase.
+type Figures struct {
+	DurationSeconds float64 `json:"duration_seconds"`
+	// Server is present if the target has a Monitor.
+	Server *ServerFigures `json:"server,omitempty"`
+	// ClientCPUPerRequest is that of the whole process: generator and drivers.
+	ClientCPUPerRequest float64 `json:"client_cpu_us_per_request"`
+
+	// WritesPerSecond counts applied writes, without failed conditions.
+	WritesPerSecond float64 `json:"writes_per_second"`
+	ReadsPerSecond  float64 `json:"reads_per_second"`
+	// The latencies include timeouts. Refusals have their own.
+	WriteLatency       Latency `json:"write_latency_ms"`
+	ReadLatency        Latency `json:"read_latency_ms"`
+	SubsetWriteLatency Latency `json:"subset_write_latency_ms,omitzero"`
+	RefusalLatency     Latency `json:"refusal_latency_ms,omitzero"`
+	// SlowShare is the share of requests that took over 2 s or were dropped.
+	SlowShare float64 `json:"over_2s_share"`
+	// LongestWriteGap is meaningful if every shard gets many writes per second.
+	LongestWriteGap WriteGap `json:"longest_write_gap"`
+
+	WriteCount           uint64 `json:"write_count"`
+	ReadCount            uint64 `json:"read_count"`
+	ConditionFailedCount uint64 `json:"condition_failed_count"`
+	// ErrorCount counts every request without a definite answer, including the
+	// following three kinds.
+	ErrorCount uint64 `json:"error_count"`
+	// RefusedCount counts requests that ended as not applied because of overload.
+	RefusedCount uint64 `json:"refused_count"`
+	UnknownCount uint64 `json:"unknown_count"`
+	// DroppedCount counts arrivals that were never sent: the in-flight limit was
+	// reached, or the generator could not keep the schedule.
+	DroppedCount uint64 `json:"dropped_count"`
+	// RetriedRefusalCount counts refusals at saturation, where the generator sends
+	// the request again. They are not errors.
+	RetriedRefusalCount uint64 `json:"retried_refusal_count"`
+}
+
+// WriteGap is the longest time in which one shard answered no write.
+type WriteGap struct {
+	Shard        uint32  `json:"shard"`
+	Milliseconds float64 `json:"ms"`
+}
+
+// Second is one element of the timeline, which includes the warm-up.
+type Second struct {
+	Second     int     `json:"second"`
+	WriteCount uint64  `json:"writes"`
+	ReadCount  uint64  `json:"reads"`
+	ErrorCount uint64  `json:"errors,omitempty"`
+	WriteP99   float64 `json:"write_p99_ms"`
+	WriteMax   float64 `json:"write_max_ms"`
+	ReadP99    float64 `json:"read_p99_ms"`
+	SubsetP99  float64 `json:"subset_write_p99_ms,omitempty"`
+}
+
+// GetPhase returns the figures of the first phase with that name, or zeros.
+func (r *Report) GetPhase(name string) Figures {
+	if index := slices.IndexFunc(r.Phases, func(p Phase) bool { return p.Name == name }); index >= 0 {
+		return r.Phases[index].Figures
+	}
+	return Figures{}
+}
+
+// CheckVerified returns why Verified is false, or nil.
+func (r *Report) CheckVerified() error {
+	switch {
+	case r.Verified:
+		return nil
+	case r.ViolationCount > 0:
+		return fmt.Errorf("%d wrong answers; the first: %s", r.ViolationCount, r.Violations[0])
+	case r.Verification.Problem != "":
+		return fmt.Errorf("the final check did not finish: %s", r.Verification.Problem)
+	default:
+		return fmt.Errorf("no request was answered; errors: %v", r.ErrorExamples)
+	}
+}
+
+// WriteText prints the main figures for a person.
+func (r *Report) WriteText(output io.Writer) {
+	fmt.Fprintf(output, "%s, %d keys, %.1f s\n", r.Workload, r.KeyCount, r.DurationSeconds)
+	printLatency := func(name string, rate float64, latency Latency) {
+		fmt.Fprintf(output, "%-7s %9.0f/s  p50 %.2f ms  p99 %.2f ms  p99.9 %.2f ms  max %.2f ms\n", name, rate, latency.P50, latency.P99, latency.P999, latency.Max)
+	}
+	printLatency("writes", r.WritesPerSecond, r.WriteLatency)
+	printLatency("reads", r.ReadsPerSecond, r.ReadLatency)
+	if server := r.Server; server != nil {
+		fmt.Fprintf(output, "servers: %.1f cores, %.1f µs and %.0f device bytes per write, %d MiB peak\n",
+			server.Cores, server.CPUPerWrite, server.DeviceBytesPerWrite, server.PeakResidentBytes>>20)
+	}
+	fmt.Fprintf(output, "failed conditions: %d, errors: %d, verified: %t\n", r.ConditionFailedCount, r.ErrorCount, r.Verified)
+}
+
+// divideRounded returns a quotient with three decimals, or 0 if divisor is 0.
+func divideRounded(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(dividend/divisor*1000) / 1000
+}
+
+// summarizePhases returns all phases but the last, which only holds the answers
+// that arrived after the end of the load.
+func (r *recorder) summarizePhases() []Phase {
+	var phases []Phase
+	for index, p := range r.phases[:len(r.phases)-1] {
+		phases = append(phases, Phase{p.name, divideRounded((p.start - r.phases[0].start).Seconds(), 1), r.summarizePhase(p, r.phases[index+1].usage)})
+	}
+	return phases
+}
+
+func (r *recorder) summarizePhase(p *phase, endUsage usage) Figures {
+	// A gap also extends to the end of the phase, on each shard that ever had a write.
+	for shard := range p.lastWrites {
+		if slices.ContainsFunc(r.phases, func(other *phase) bool { return other.lastWrites[shard] != 0 }) {
+			p.extendGap(uint32(shard), p.end)
+		}
+	}
+	seconds, requestCount := (p.end - p.start).Seconds(), p.droppedCount
+	for _, count := range p.resultCounts {
+		requestCount += count
+	}
+	return Figures{
+		DurationSeconds:      divideRounded(seconds, 1),
+		Server:               summarizeServers(p.usage.servers, endUsage.servers, &p.interval),
+		ClientCPUPerRequest:  divideRounded(float64((endUsage.clientCPU - p.usage.clientCPU).Microseconds()), float64(p.finishedCount)),
+		WritesPerSecond:      divideRounded(float64(p.writeCount), seconds),
+		ReadsPerSecond:       divideRounded(float64(p.readCount), seconds),
+		WriteLatency:         p.writes.getSummary(),
+		ReadLatency:          p.reads.getSummary(),
+		SubsetWriteLatency:   p.subset.getSummary(),
+		RefusalLatency:       p.refusals.getSummary(),
+		SlowShare:            float64(p.slowCount+p.droppedCount) / float64(max(requestCount, 1)),
+		LongestWriteGap:      p.longestGap,
+		WriteCount:           p.writeCount,
+		ReadCount:            p.readCount,
+		ConditionFailedCount: p.resultCounts[resultConditionFailed],
+		ErrorCount:           p.getErrorCount(),
+		RefusedCount:         p.resultCounts[resultRefused],
+		UnknownCount:         p.resultCounts[resultUnknown],
+		DroppedCount:         p.droppedCount,
+		RetriedRefusalCount:  p.retriedCount,
+	}
+}
+
+// summarizeSeconds returns the complete seconds of the load.
+func (r *recorder) summarizeSeconds() []Second {
+	var timeline []Second
+	end := r.phases[len(r.phases)-1].start
+	r.findSecond(end)
+	for index, second := range r.seconds {
+		if second.end > end {
+			break
+		}
+		writes := second.writes.getSummary()
+		timeline = append(timeline, Second{
+			Second: index, WriteCount: second.writeCount, ReadCount: second.readCount, ErrorCount: second.getErrorCount(),
+			WriteP99: writes.P99, WriteMax: writes.Max, ReadP99: second.reads.getSummary().P99, SubsetP99: second.subset.getSummary().P99,
+		})
+	}
+	return timeline
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+type storedRecord struct {
+	value     []byte
+	version   uint64
+	expiresAt time.Time
+}
+
+// storeFault replaces the execution of a request, or returns nil to leave it.
+type storeFault func(store *memoryStore, request *onelogv1.Request) *onelogv1.Response
+
+// memoryStore is a linearizable store that executes and answers out of order.
+type memoryStore struct {
+	queue chan func()
+
+	mutex sync.Mutex
+	// previous holds each key's record before its last write.
+	records, previous map[string]storedRecord
+	responses         map[string]*onelogv1.Response // by idempotency key
+	lastVersion       uint64
+	fault             storeFault
+}
+
+func newMemoryStore(t *testing.T) *memoryStore {
+	store := &memoryStore{
+		queue: make(chan func(), 1<<16), records: map[string]storedRecord{}, previous: map[string]storedRecord{},
+		responses: map[string]*onelogv1.Response{},
+	}
+	var group sync.WaitGroup
+	for range 4 {
+		group.Go(func() {
+			for task := range store.queue {
+				task()
+			}
+		})
+	}
+	t.Cleanup(func() {
+		close(store.queue)
+		group.Wait()
+	})
+	return store
+}
+
+func (s *memoryStore) getTarget() Target {
+	return Target{Drivers: []Driver{s}, Setup: s, ShardCount: 4}
+}
+
+func (s *memoryStore) setFault(fault storeFault) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fault = fault
+}
+
+func (s *memoryStore) Submit(_ context.Context, request *onelogv1.Request, done func(*onelogv1.Response)) {
+	s.queue <- func() {
+		var response *onelogv1.Response
+		s.mutex.Lock()
+		if s.fault != nil {
+			response = s.fault(s, request)
+		}
+		if response == nil {
+			response = s.executeRequest(request)
+		}
+		s.mutex.Unlock()
+		runtime.Gosched()
+		done(response)
+	}
+}
+
+func (s *memoryStore) executeRequest(request *onelogv1.Request) *onelogv1.Response {
+	response := &onelogv1.Response{Outcome: outcomeApplied}
+	if request.Scan != nil {
+		for _, key := range slices.Sorted(maps.Keys(s.records)) {
+			if record := s.records[key]; strings.HasPrefix(key, string(request.Scan.Prefix)) {
+				response.Results = append(response.Results, &onelogv1.Result{Key: []byte(key), Value: record.value, Version: record.version})
+			}
+		}
+		return response
+	}
+	if request.Idempotency != nil {
+		if first, found := s.responses[string(request.Idempotency.Key)]; found {
+			return first
+		}
+		s.responses[string(request.Idempotency.Key)] = response
+	}
+	for _, operation := range request.Operations {
+		result, isApplied := s.executeOperation(operation)
+		if !isApplied {
+			return &onelogv1.Response{Outcome: outcomeConditionFailed, Results: []*onelogv1.Result{result}}
+		}
+		response.Results = append(response.Results, result)
+	}
+	return response
+}
+
+func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1.Result, bool) {
+	key := string(operation.Key)
+	current := s.records[key]
+	if !current.expiresAt.IsZero() && time.Now().After(current.expiresAt) {
+		current = storedRecord{}
+	}
+	result, next := &onelogv1.Result{Version: current.version, Value: current.value}, storedRecord{value: bytes.Clone(operation.Value)}
+	switch operation.Type {
+	case onelogv1.OperationType_OPERATION_TYPE_GET:
+		return result, true
+	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
+		result.Counter, _ = strconv.ParseInt(string(current.value), 10, 64)
+		if operation.Min != nil && result.Counter+operation.Delta < *operation.Min {
+			return result, false
+		}
+		result.Counter += operation.Delta
+		next.value = strconv.AppendInt(nil, result.Counter, 10)
+	default:
+		if operation.Condition != onelogv1.Condition_CONDITION_NONE && operation.ExpectedVersion != current.version {
+			return result, false
+		}
+		if operation.TtlMs != 0 {
+			next.expiresAt = time.Now().Add(time.Duration(operation.TtlMs) * time.Millisecond)
+		}
+	}
+	s.lastVersion++
+	next.version, result.Version, result.Value = s.lastVersion, s.lastVersion, nil
+	s.previous[key], s.records[key] = current, next
+	return result, true
+}

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// expiryMargin is the tolerated difference between the store's clock and the
+	// generator's. Closer than that to its expiry, a token may be present or absent.
+	expiryMargin = 2 * time.Second
+	// maxRepeatCount bounds the authorizations that are sent a second time.
+	maxRepeatCount = 1000
+)
+
+// Verification counts the keys of the final check.
+type Verification struct {
+	BalanceCount      uint64 `json:"balance_count"`
+	HoldCount         uint64 `json:"hold_count"`
+	LiveTokenCount    uint64 `json:"live_token_count"`
+	ExpiredTokenCount uint64 `json:"expired_token_count"`
+	// RepeatCount counts authorizations that were sent again with their idempotency key.
+	RepeatCount uint64 `json:"repeat_count"`
+	// Problem is why the check could not finish.
+	Problem string `json:"problem,omitempty"`
+}
+
+// verifyState reads back what the load wrote. No request is in flight, so it
+// reads the model without locks.
+func (l *Load) verifyState(ctx context.Context) Verification {
+	var result Verification
+	// Tokens come first because they expire; balances last, so that they reveal a
+	// repeat that was executed again.
+	for _, verify := range []func(context.Context, *Verification) error{l.verifyTokens, l.verifyRepeats, l.verifyHolds, l.verifyBalances} {
+		if err := verify(ctx, &result); err != nil {
+			result.Problem = err.Error()
+			break
+		}
+	}
+	return result
+}
+
+func (l *Load) newCheckedRead(key []byte, check func(*onelogv1.Result) error) batchItem {
+	return batchItem{newReadRequest(key), func(results []*onelogv1.Result) {
+		if err := check(results[0]); err != nil {
+			l.model.addViolation(key, fmt.Errorf("final check: %w", err))
+		}
+	}}
+}
+
+func (l *Load) verifyBalances(ctx context.Context, result *Verification) error {
+	var ranks []uint32
+	for rank := range l.model.accounts {
+		if l.model.accounts[rank].isTouched {
+			ranks = append(ranks, uint32(rank))
+		}
+	}
+	result.BalanceCount = uint64(len(ranks))
+	return l.runBatch(ctx, "verify balances", len(ranks), func(index int) batchItem {
+		a := &l.model.accounts[ranks[index]]
+		return l.newCheckedRead(l.dataset.appendBalanceKey(newKeyBuffer(), ranks[index]), func(actual *onelogv1.Result) error {
+			if actual.Version < a.version {
+				return fmt.Errorf("version is %d, expected at least %d", actual.Version, a.version)
+			}
+			lower, upper := a.getBounds(a.getFloor())
+			return checkBalanceText(actual.Value, lower, upper)
+		})
+	})
+}
+
+func (l *Load) verifyHolds(ctx context.Context, result *Verification) error {
+	var ends [stripeCount]int
+	count := 0
+	for index := range l.model.stripes {
+		count += len(l.model.stripes[index].holds)
+		ends[index] = count
+	}
+	result.HoldCount = uint64(count)
+	return l.runBatch(ctx, "verify holds", count, func(index int) batchItem {
+		stripeIndex := sort.SearchInts(ends[:], index+1)
+		h := &l.model.stripes[stripeIndex].holds[ends[stripeIndex]-1-index]
+		return l.newCheckedRead(l.dataset.appendHoldKey(newKeyBuffer(), h.rank, h.number), func(actual *onelogv1.Result) error {
+			return h.checkResult(actual, l.holdSize)
+		})
+	})
+}
+
+func (m *model) collectTokens() []token {
+	var tokens []token
+	for index := range m.stripes {
+		tokens = append(tokens, m.stripes[index].tokens...)
+	}
+	return tokens
+}
+
+func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
+	tokens := l.model.collectTokens()
+	var liveCount, expiredCount atomic.Uint64
+	err := l.runBatch(ctx, "verify tokens", len(tokens), func(index int) batchItem {
+		t := &tokens[index]
+		mustBeAbsent := l.getTime() > t.acknowledged+l.TokenTTL+expiryMargin
+		return l.newCheckedRead(l.dataset.appendTokenKey(newKeyBuffer(), t.rank, t.stamp), func(actual *onelogv1.Result) error {
+			if mayBeAbsent := l.getTime() > t.sent+l.TokenTTL-expiryMargin; actual.Version == 0 && mayBeAbsent {
+				expiredCount.Add(1)
+				return nil
+			}
+			if mustBeAbsent {
+				return fmt.Errorf("present %s after its write, expected expiry after %s", (l.getTime() - t.acknowledged).Round(time.Millisecond), l.TokenTTL)
+			}
+			liveCount.Add(1)
+			return checkRecord(actual, t.version, t.stamp, l.getTokenSize(t.stamp))
+		})
+	})
+	result.LiveTokenCount, result.ExpiredTokenCount = liveCount.Load(), expiredCount.Load()
+	return err
+}
+
+// verifyRepeats sends recent authorizations again, and expects their first results.
+func (l *Load) verifyRepeats(ctx context.Context, result *Verification) error {
+	if l.weights[authorizePayment] == 0 {
+		return nil
+	}
+	// A repeat after the retention would correctly execute again, so all of them
+	// must finish within the second half of it.
+	var recent []token
+	for _, t := range l.model.collectTokens() {
+		if len(recent) < maxRepeatCount && l.TokenTTL > 10*expiryMargin && l.getTime() < t.sent+l.TokenTTL/2 {
+			recent = append(recent, t)
+		}
+	}
+	if result.RepeatCount = uint64(len(recent)); len(recent) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.TokenTTL/2-expiryMargin)
+	defer cancel()
+	return l.runBatch(ctx, "repeat authorizations", len(recent), func(index int) batchItem {
+		t, c := &recent[index], newCall(l)
+		c.callState = callState{kind: authorizePayment, rank: t.rank, stamp: t.stamp, delta: -getAmount(t.stamp)}
+		c.buildRequest()
+		return batchItem{&c.request, func(results []*onelogv1.Result) {
+			if results[0].Counter != t.balance || results[1].Version != t.version {
+				l.model.addViolation(c.key, fmt.Errorf("repeat returned balance %d and version %d, expected %d and %d",
+					results[0].Counter, results[1].Version, t.balance, t.version))
+			}
+		}}
+	})
+}

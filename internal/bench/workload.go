@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"maps"
+	"slices"
+)
+
+// callKind is a type of request. The writes come first.
+type callKind uint8
+
+const (
+	changeBalance callKind = iota
+	replaceHold
+	createToken
+	authorizePayment
+	readBalance
+	readHold
+	readRecord
+	scanRecords
+	callKindCount
+)
+
+func (k callKind) isWrite() bool { return k < readBalance }
+
+const (
+	zipfExponent     = 0.99
+	defaultKeyCount  = 10_000_000
+	defaultHoldSize  = 200
+	defaultTokenSize = 100
+	// An authorization stores a response of a uniformly drawn size.
+	minResponseSize = 100
+	maxResponseSize = 4000
+)
+
+// workload is a mix of requests. Changing one makes its results incomparable.
+type workload struct {
+	weights             [callKindCount]uint32
+	uniform, singleKey  bool
+	defaultKeyCount     uint64
+	defaultRecordCount  int
+	holdSize, tokenSize int
+}
+
+var paymentWeights = [callKindCount]uint32{changeBalance: 2, replaceHold: 1, createToken: 1, readBalance: 1}
+
+var workloads = map[string]workload{
+	"payments": {weights: paymentWeights, defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize},
+	"uniform":  {weights: paymentWeights, defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize, uniform: true},
+	"read-heavy": {
+		weights:         [callKindCount]uint32{changeBalance: 2, replaceHold: 1, createToken: 1, readBalance: 76},
+		defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize,
+	},
+	"authorize":   {weights: [callKindCount]uint32{authorizePayment: 1}, defaultKeyCount: defaultKeyCount, tokenSize: maxResponseSize},
+	"hot-key":     {weights: [callKindCount]uint32{changeBalance: 1}, singleKey: true},
+	"large-value": {weights: [callKindCount]uint32{replaceHold: 4, readHold: 1}, defaultKeyCount: 1000, holdSize: 100 << 10},
+	"read-only":   {weights: [callKindCount]uint32{readBalance: 1}, defaultKeyCount: defaultKeyCount},
+	"scan":        {weights: [callKindCount]uint32{scanRecords: 1}, defaultKeyCount: 100_000, defaultRecordCount: 20},
+}
+
+// GetWorkloadNames returns the valid values of Config.Workload.
+func GetWorkloadNames() []string { return slices.Sorted(maps.Keys(workloads)) }
+
+func (w *workload) sumWeights() (writes, reads uint32) {
+	for kind, weight := range w.weights {
+		if callKind(kind).isWrite() {
+			writes += weight
+		} else {
+			reads += weight
+		}
+	}
+	return writes, reads
+}
+
+func (w *workload) isReadOnly() bool {
+	writes, _ := w.sumWeights()
+	return writes == 0
+}
+
+// getRequestRate converts Config.Rate to requests per second.
+func (w *workload) getRequestRate(rate float64) float64 {
+	writes, reads := w.sumWeights()
+	if reads > writes {
+		return rate
+	}
+	return rate * float64(writes+reads) / float64(writes)
+}
+
+// buildKindTable repeats each kind by its weight, for a uniform draw.
+func (w *workload) buildKindTable() []callKind {
+	var table []callKind
+	for kind, weight := range w.weights {
+		table = append(table, slices.Repeat([]callKind{callKind(kind)}, int(weight))...)
+	}
+	return table
+}
