@@ -1445,8 +1445,11 @@ func (x *EraseStoreRequest) GetStoreId() uint64 {
 }
 
 type ShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// ReadShard only: streams the local replica's applied state, which may be
+	// stale. It needs no leader and no majority.
+	Local         bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1488,14 +1491,21 @@ func (x *ShardRequest) GetShardId() uint32 {
 	return 0
 }
 
+func (x *ShardRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
 type SnapshotTarget struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	StoreId   uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ShardId   uint32                 `protobuf:"varint,3,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// Lets the snapshot create a voter of a shard that the store never held.
-	// Only restore sets it.
+	// Lets the snapshot create a voter, whose replica ID the store never held.
+	// Only restore and the recovery of a lost majority set it.
 	Bootstrap     bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1899,9 +1909,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\".\n" +
 	"\x11EraseStoreRequest\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\")\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"?\n" +
 	"\fShardRequest\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\xa2\x01\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\"\xa2\x01\n" +
 	"\x0eSnapshotTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +

@@ -1,0 +1,253 @@
+package kv
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/wire"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	defaultRetentionMs = 24 * 60 * 60 * 1000
+	// maxSessionLifetimeMs is the documented hour, plus a margin for clock differences.
+	maxSessionLifetimeMs = 65 * 60 * 1000
+	fingerprintSize      = 16
+	// initialEntryCapacity fits one typical payment write.
+	initialEntryCapacity = 320
+)
+
+// overlayRecord is a proposed record, and the number of its entry.
+type overlayRecord struct {
+	record      []byte
+	entryNumber uint64
+}
+
+type sessionKey struct{ clientID, sequence uint64 }
+
+// Evaluator turns requests into entries during one term of leadership.
+//
+// It reads through an overlay of effects that are proposed and not yet applied,
+// so writes to one key pipeline. Every response that it returns may reveal the
+// overlay: the caller must hold it until the open entry has been applied.
+type Evaluator struct {
+	state *State
+	// The keys and values of both maps alias entries, which are append-only.
+	overlay        map[string]overlayRecord
+	pendingResults map[sessionKey][]byte
+
+	// entry is the open entry, or nil.
+	entry                  []byte
+	shardTime, lastVersion uint64
+	// The open entry has the number sealedCount.
+	sealedCount, retiredCount uint64
+}
+
+// NewEvaluator starts a term. state must have applied every earlier entry.
+func NewEvaluator(state *State) *Evaluator {
+	return &Evaluator{
+		state:          state,
+		overlay:        map[string]overlayRecord{},
+		pendingResults: map[sessionKey][]byte{},
+		shardTime:      state.shardTime,
+		lastVersion:    state.lastVersion,
+	}
+}
+
+// OpenEntry opens an entry at time now, unless one is open.
+func (e *Evaluator) OpenEntry(now uint64) {
+	if e.entry == nil {
+		e.shardTime = max(e.shardTime, now)
+		e.entry = appendEntryHeader(make([]byte, 0, initialEntryCapacity), e.shardTime)
+	}
+}
+
+// GetEntryTime returns the shard time of the newest entry.
+func (e *Evaluator) GetEntryTime() uint64 { return e.shardTime }
+
+// GetEntrySize returns the size of the open entry, or 0.
+func (e *Evaluator) GetEntrySize() int { return len(e.entry) }
+
+// RequestChecksum makes every replica checksum its state after the open entry.
+func (e *Evaluator) RequestChecksum() { e.entry[0] |= flagChecksum }
+
+// SealEntry closes the open entry and returns it. If the entry is not proposed,
+// the Evaluator must be discarded.
+func (e *Evaluator) SealEntry() []byte {
+	entry := e.entry
+	e.entry = nil
+	e.sealedCount++
+	return entry
+}
+
+// RetireEntry removes the oldest sealed entry from the overlay, after State has applied it.
+func (e *Evaluator) RetireEntry(entry []byte) {
+	reader := newEntryReader(entry)
+	var next effect
+	for reader.readEffect(&next) {
+		if next.key == nil {
+			delete(e.pendingResults, sessionKey{next.clientID, next.sequence})
+		} else if key := aliasString(next.key); e.overlay[key].entryNumber == e.retiredCount {
+			delete(e.overlay, key)
+		}
+	}
+	e.retiredCount++
+}
+
+// EvaluateRequest adds a request's effects to the open entry and returns its
+// response. It returns nil, and adds nothing, if Task.FetchRecords must run first.
+func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *onelogv1.Response {
+	if !e.state.resolveRecords(task, e.overlay, scratch) {
+		return nil
+	}
+	e.OpenEntry(now)
+	switch {
+	case task.hasIdempotencyKey():
+		return e.evaluateIdempotent(task, scratch)
+	case task.isWrite && task.Request.Session != nil:
+		return e.evaluateInSession(task, scratch)
+	default:
+		return e.executeRequest(task, scratch)
+	}
+}
+
+func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Response {
+	response := executeOperations(task.Request.Operations, e.shardTime, e.lastVersion, scratch)
+	for _, change := range scratch.writes {
+		e.lastVersion = max(e.lastVersion, change.record.Version)
+		scratch.record = keyspace.AppendRecord(scratch.record[:0], change.record)
+		e.addRecord(task, change.operationIndex, scratch)
+	}
+	return response
+}
+
+// addRecord logs scratch.record under the key of task.lookups[index].
+func (e *Evaluator) addRecord(task *Task, index int, scratch *Scratch) {
+	scratch.key = task.appendKey(scratch.key[:0], index)
+	var key, record []byte
+	e.entry, key, record = appendRecordEffect(e.entry, scratch.key, scratch.record)
+	e.overlay[aliasString(key)] = overlayRecord{record: record, entryNumber: e.sealedCount}
+}
+
+func (e *Evaluator) evaluateInSession(task *Task, scratch *Scratch) *onelogv1.Response {
+	identity := task.Request.Session
+	if response := e.checkSession(identity); response != nil {
+		return response
+	}
+	response := e.executeRequest(task, scratch)
+	scratch.response = appendResponse(scratch.response[:0], response)
+	e.entry = appendResultEffect(e.entry, &effect{
+		clientID:        identity.ClientId,
+		sequence:        identity.Sequence,
+		firstUnanswered: min(identity.FirstUnanswered, identity.Sequence),
+		expiresAt:       identity.ExpiresAtMs,
+		response:        scratch.response,
+	}, e.shardTime)
+	e.pendingResults[sessionKey{identity.ClientId, identity.Sequence}] = e.entry[len(e.entry)-len(scratch.response):]
+	return response
+}
+
+// checkSession returns the response to a request that must not execute, or nil.
+func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response {
+	if stored, found := e.pendingResults[sessionKey{identity.ClientId, identity.Sequence}]; found {
+		return decodeResponse(stored)
+	}
+	shrinksTable := false
+	if current := e.state.sessions.sessions[identity.ClientId]; current != nil {
+		if index, found := current.searchResult(identity.Sequence); found {
+			return decodeResponse(current.getResponse(current.results[index]))
+		}
+		if identity.Sequence < current.firstUnanswered {
+			return NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+				fmt.Sprintf("sequence %d is below first_unanswered %d", identity.Sequence, current.firstUnanswered))
+		}
+		shrinksTable = len(current.results) > 0 && identity.FirstUnanswered > current.results[0].sequence
+	}
+	switch {
+	case identity.ExpiresAtMs <= e.shardTime:
+		return NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+			fmt.Sprintf("session expires_at_ms %d is behind shard time %d", identity.ExpiresAtMs, e.shardTime))
+	case identity.ExpiresAtMs > e.shardTime+maxSessionLifetimeMs:
+		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_INVALID,
+			fmt.Sprintf("session expires_at_ms %d is more than one hour after shard time %d", identity.ExpiresAtMs, e.shardTime))
+	case e.state.sessions.size > maxSessionBytes && !shrinksTable:
+		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED,
+			fmt.Sprintf("the shard's sessions hold %d bytes, the limit is %d", e.state.sessions.size, maxSessionBytes))
+	}
+	return nil
+}
+
+// evaluateIdempotent keeps a fingerprint of the operations, and the response,
+// as the value of an expiring record.
+func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
+	index := len(task.Request.Operations)
+	fingerprint := computeFingerprint(task.Request.Operations, scratch)
+	if stored := scratch.records[index]; stored.Version != 0 && !stored.IsExpired(e.shardTime) {
+		encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:])
+		if !matches {
+			return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH,
+				"the idempotency key was already used with other parameters")
+		}
+		return decodeResponse(encoded)
+	}
+	response := e.executeRequest(task, scratch)
+	retention := task.Request.Idempotency.RetentionMs
+	if retention == 0 {
+		retention = defaultRetentionMs
+	}
+	scratch.record = keyspace.AppendRecord(scratch.record[:0],
+		keyspace.Record{Version: 1, ExpiresAt: e.shardTime + retention, Value: fingerprint[:]})
+	scratch.record = appendResponse(scratch.record, response)
+	e.lastVersion = max(e.lastVersion, 1)
+	e.addRecord(task, index, scratch)
+	return response
+}
+
+// computeFingerprint is stored, so it uses its own encoding: protobuf's is not canonical.
+func computeFingerprint(operations []*onelogv1.Operation, scratch *Scratch) [fingerprintSize]byte {
+	data := scratch.response[:0]
+	for _, operation := range operations {
+		data = append(data, byte(operation.Type), byte(operation.Condition))
+		for _, field := range [...][]byte{operation.Key, operation.Value, operation.ExpectedValue} {
+			data = wire.AppendBytes(data, field)
+		}
+		for _, field := range [...]uint64{operation.TtlMs, operation.ExpiresAtMs, operation.ExpectedVersion, uint64(operation.Delta)} {
+			data = binary.AppendUvarint(data, field)
+		}
+		for _, bound := range [...]*int64{operation.Min, operation.Max} {
+			if bound == nil {
+				data = append(data, 0)
+			} else {
+				data = binary.AppendVarint(append(data, 1), *bound)
+			}
+		}
+	}
+	scratch.response = data
+	digest := sha256.Sum256(data)
+	return [fingerprintSize]byte(digest[:])
+}
+
+func appendResponse(buffer []byte, response *onelogv1.Response) []byte {
+	start, size := len(buffer), response.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	if _, err := response.MarshalToSizedBufferVT(buffer[start:]); err != nil {
+		panic(fmt.Sprintf("encode response of %d bytes: %v", size, err))
+	}
+	return buffer
+}
+
+func decodeResponse(encoded []byte) *onelogv1.Response {
+	response := &onelogv1.Response{}
+	if err := response.UnmarshalVT(encoded); err != nil {
+		panic(fmt.Sprintf("decode stored response of %d bytes: %v", len(encoded), err))
+	}
+	return response
+}
+
+// aliasString returns data as a string without a copy. data must not change.
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

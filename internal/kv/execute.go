@@ -1,0 +1,163 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// maxResultBytes bounds the values in one response, and so the size of an entry.
+const maxResultBytes = 4 << 20
+
+// write is the new record of the key of one operation.
+type write struct {
+	operationIndex int
+	record         keyspace.Record
+}
+
+// singleResponse holds a response with one result in one allocation.
+type singleResponse struct {
+	response onelogv1.Response
+	result   onelogv1.Result
+	results  [1]*onelogv1.Result
+}
+
+func newResponse(outcome onelogv1.Outcome, resultCount int) *onelogv1.Response {
+	if resultCount == 1 {
+		single := &singleResponse{}
+		single.results[0] = &single.result
+		single.response.Outcome, single.response.Results = outcome, single.results[:]
+		return &single.response
+	}
+	response := &onelogv1.Response{Outcome: outcome, Results: make([]*onelogv1.Result, resultCount)}
+	results := make([]onelogv1.Result, resultCount)
+	for index := range results {
+		response.Results[index] = &results[index]
+	}
+	return response
+}
+
+// NewRefusal returns a response with the outcome "not applied".
+func NewRefusal(code onelogv1.ErrorCode, message string) *onelogv1.Response {
+	return &onelogv1.Response{
+		Outcome: onelogv1.Outcome_OUTCOME_NOT_APPLIED,
+		Error:   &onelogv1.Error{Code: code, Message: message},
+	}
+}
+
+// NewUnknown returns a response with the outcome "unknown".
+func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
+	response := NewRefusal(code, message)
+	response.Outcome = onelogv1.Outcome_OUTCOME_UNKNOWN
+	return response
+}
+
+// executeOperations runs operations on scratch.records at shardTime. It leaves
+// the changes in scratch.writes, with versions from lastVersion+1 on. Unless
+// the outcome is applied, there are none.
+func executeOperations(operations []*onelogv1.Operation, shardTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
+	scratch.writes = scratch.writes[:0]
+	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
+	resultBytes := 0
+	for index, operation := range operations {
+		current := scratch.records[index]
+		for _, earlier := range scratch.writes {
+			if bytes.Equal(operations[earlier.operationIndex].Key, operation.Key) {
+				current = earlier.record
+			}
+		}
+		if current.IsExpired(shardTime) {
+			current = keyspace.Record{}
+		}
+
+		result := response.Results[index]
+		next, failure := executeOperation(operation, current, shardTime, result)
+		if resultBytes += len(result.Value); resultBytes > maxResultBytes {
+			failure = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE,
+				fmt.Sprintf("the values read are at least %d bytes, the limit is %d", resultBytes, maxResultBytes))
+		}
+		if failure != nil {
+			scratch.writes = scratch.writes[:0]
+			failure.FailedIndex = uint32(index)
+			return failure
+		}
+		switch operation.Type {
+		case onelogv1.OperationType_OPERATION_TYPE_GET:
+			continue
+		case onelogv1.OperationType_OPERATION_TYPE_PUT, onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
+			lastVersion++
+			next.Version, result.Version = lastVersion, lastVersion
+		}
+		scratch.writes = append(scratch.writes, write{operationIndex: index, record: next})
+	}
+	return response
+}
+
+// executeOperation returns the key's next record without its version, or the
+// response that ends the request.
+func executeOperation(
+	operation *onelogv1.Operation, current keyspace.Record, shardTime uint64, result *onelogv1.Result,
+) (keyspace.Record, *onelogv1.Response) {
+	if !checkCondition(operation, current) {
+		failure := newResponse(onelogv1.Outcome_OUTCOME_CONDITION_FAILED, 1)
+		failure.Results[0].Version = current.Version
+		if operation.Condition == onelogv1.Condition_CONDITION_VERSION || operation.Condition == onelogv1.Condition_CONDITION_VALUE {
+			failure.Results[0].Value = bytes.Clone(current.Value)
+		}
+		return keyspace.Record{}, failure
+	}
+	switch operation.Type {
+	case onelogv1.OperationType_OPERATION_TYPE_GET:
+		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), current.ExpiresAt
+	case onelogv1.OperationType_OPERATION_TYPE_PUT:
+		next := keyspace.Record{Value: operation.Value, ExpiresAt: operation.ExpiresAtMs}
+		if operation.TtlMs != 0 {
+			next.ExpiresAt = shardTime + operation.TtlMs
+		}
+		return next, nil
+	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
+		return executeIncrement(operation, current, result)
+	}
+	return keyspace.Record{}, nil
+}
+
+func checkCondition(operation *onelogv1.Operation, current keyspace.Record) bool {
+	switch operation.Condition {
+	case onelogv1.Condition_CONDITION_ABSENT:
+		return current.Version == 0
+	case onelogv1.Condition_CONDITION_PRESENT:
+		return current.Version != 0
+	case onelogv1.Condition_CONDITION_VERSION:
+		return current.Version == operation.ExpectedVersion
+	case onelogv1.Condition_CONDITION_VALUE:
+		return current.Version != 0 && bytes.Equal(current.Value, operation.ExpectedValue)
+	default:
+		return true
+	}
+}
+
+func executeIncrement(operation *onelogv1.Operation, current keyspace.Record, result *onelogv1.Result) (keyspace.Record, *onelogv1.Response) {
+	var counter int64
+	if current.Version != 0 {
+		var err error
+		if counter, err = strconv.ParseInt(string(current.Value), 10, 64); err != nil {
+			return keyspace.Record{}, NewRefusal(onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER,
+				fmt.Sprintf("the value (%d bytes) is not a signed 64-bit decimal integer", len(current.Value)))
+		}
+	}
+	sum := counter + operation.Delta
+	if (sum > counter) != (operation.Delta > 0) {
+		return keyspace.Record{}, NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERFLOW,
+			fmt.Sprintf("adding delta %d overflows the signed 64-bit counter", operation.Delta))
+	}
+	if (operation.Min != nil && sum < *operation.Min) || (operation.Max != nil && sum > *operation.Max) {
+		failure := newResponse(onelogv1.Outcome_OUTCOME_CONDITION_FAILED, 1)
+		failure.Results[0].Version, failure.Results[0].Counter = current.Version, counter
+		return keyspace.Record{}, failure
+	}
+	result.Counter = sum
+	return keyspace.Record{Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: current.ExpiresAt}, nil
+}

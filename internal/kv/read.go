@@ -1,0 +1,109 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const defaultScanLimit = 100
+
+// ReadStatus tells what a read lacks.
+type ReadStatus uint8
+
+const (
+	// ReadDone means that the response is valid.
+	ReadDone ReadStatus = iota
+	// ReadNeedsFetch means that Task.FetchRecords must run first.
+	ReadNeedsFetch
+	// ReadNeedsTime means that a record expires between shard time and now.
+	// Shard time must advance through the log first, or a later leader with a
+	// slower clock could revive the record.
+	ReadNeedsTime
+)
+
+// ReadRecords answers a request of gets from the applied state. A stale read
+// expires records by now, and never needs time.
+func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1.Response, ReadStatus) {
+	if !s.resolveRecords(task, nil, scratch) {
+		return nil, ReadNeedsFetch
+	}
+	readTime := task.getReadTime(s.shardTime, now)
+	for _, record := range scratch.records {
+		if record.IsExpired(now) && !record.IsExpired(readTime) {
+			return nil, ReadNeedsTime
+		}
+	}
+	return executeOperations(task.Request.Operations, readTime, 0, scratch), ReadDone
+}
+
+func (t *Task) getReadTime(shardTime, now uint64) uint64 {
+	if t.GetConsistency() == onelogv1.Consistency_CONSISTENCY_STALE {
+		return max(shardTime, now)
+	}
+	return shardTime
+}
+
+// GetScanBounds returns the engine keys [lower, upper) that a scan covers.
+func (t *Task) GetScanBounds() (lower, upper []byte) {
+	scan := t.Request.Scan
+	lower = keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.Prefix)
+	// The kind byte is below 0xFF, so a successor exists.
+	upper = bytes.Clone(lower)
+	for upper[len(upper)-1] == 0xFF {
+		upper = upper[:len(upper)-1]
+	}
+	upper[len(upper)-1]++
+	if bytes.Compare(scan.StartAfter, scan.Prefix) >= 0 {
+		lower = append(keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.StartAfter), 0)
+	}
+	if bytes.Compare(lower, upper) > 0 {
+		lower = upper
+	}
+	return lower, upper
+}
+
+// RecordWalker visits the live records of a key range in order.
+type RecordWalker interface {
+	Walk(shardTime uint64, visit func(key, record []byte) bool) error
+}
+
+// ScanRecords reads one page from a view of GetScanBounds that was taken at
+// shardTime. It runs outside the worker.
+func (t *Task) ScanRecords(view RecordWalker, shardTime, now uint64) (*onelogv1.Response, ReadStatus, error) {
+	limit := int(t.Request.Scan.Limit)
+	if limit == 0 {
+		limit = defaultScanLimit
+	}
+	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
+	status, pageBytes := ReadDone, 0
+	var decodeError error
+	err := view.Walk(t.getReadTime(shardTime, now), func(key, encoded []byte) bool {
+		var record keyspace.Record
+		if record, decodeError = keyspace.DecodeRecord(encoded); decodeError != nil {
+			return false
+		}
+		if record.IsExpired(now) {
+			status = ReadNeedsTime
+			return false
+		}
+		// The overhead covers the framing of a result, so a page fits a 4 MiB message.
+		const resultOverhead = 48
+		pageBytes += len(key) + len(record.Value) + resultOverhead
+		if response.More = len(response.Results) == limit || pageBytes > maxResultBytes; response.More {
+			return false
+		}
+		response.Results = append(response.Results, &onelogv1.Result{
+			Key:         bytes.Clone(key[keyspace.PrefixSize:]),
+			Value:       bytes.Clone(record.Value),
+			Version:     record.Version,
+			ExpiresAtMs: record.ExpiresAt,
+		})
+		return true
+	})
+	if err == nil {
+		err = decodeError
+	}
+	return response, status, err
+}

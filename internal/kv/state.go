@@ -1,0 +1,117 @@
+// Package kv is the state machine of one shard. It does no I/O.
+//
+// The leader evaluates a request once (Evaluator) and logs its effects: the
+// resulting records and the response. Every replica applies effects to its
+// memtable (State), and never reads the engine to do so.
+package kv
+
+import (
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/memtable"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// State is the applied state of a shard that is not yet in the engine.
+type State struct {
+	active *memtable.Table
+	// frozen is being flushed, or nil.
+	frozen *memtable.Table
+	// generation grows when records leave the memtables. A record that was
+	// fetched from the engine in an earlier generation may be stale.
+	generation uint64
+
+	// shardTime never decreases. Records and sessions expire by it.
+	shardTime uint64
+	// lastVersion is the highest version of any record, deleted ones included.
+	lastVersion uint64
+	sessions    sessionTable
+}
+
+// NewState returns the state that follows a flush or a snapshot.
+func NewState(applied *nodev1.AppliedState) (*State, error) {
+	sessions, err := decodeSessions(applied.Sessions)
+	if err != nil {
+		return nil, err
+	}
+	return &State{
+		active:      memtable.New(),
+		generation:  1,
+		shardTime:   applied.ShardTimeMs,
+		lastVersion: applied.LastVersion,
+		sessions:    sessions,
+	}, nil
+}
+
+// ApplyEntry applies a committed entry, and reports whether it asks for a checksum.
+func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
+	reader := newEntryReader(entry)
+	s.shardTime = max(s.shardTime, reader.shardTime)
+	var next effect
+	for reader.readEffect(&next) {
+		if next.key == nil {
+			s.sessions.applyResult(&next, s.shardTime)
+			continue
+		}
+		record, err := keyspace.DecodeRecord(next.record)
+		if err != nil {
+			return false, fmt.Errorf("decode record in entry: %w", err)
+		}
+		s.lastVersion = max(s.lastVersion, record.Version)
+		s.active.Put(next.key, next.record)
+	}
+	s.sessions.sweepExpired(s.shardTime)
+	return reader.flags&flagChecksum != 0, reader.getError()
+}
+
+// GetShardTime returns the time of the last applied entry, in Unix milliseconds.
+func (s *State) GetShardTime() uint64 { return s.shardTime }
+
+// GetMemtableSize returns the bytes that the memtables hold.
+func (s *State) GetMemtableSize() int {
+	if s.frozen == nil {
+		return s.active.GetSize()
+	}
+	return s.active.GetSize() + s.frozen.GetSize()
+}
+
+// Export returns the fields of the applied state that this package owns.
+func (s *State) Export() *nodev1.AppliedState {
+	return &nodev1.AppliedState{
+		ShardTimeMs: s.shardTime,
+		LastVersion: s.lastVersion,
+		Sessions:    s.sessions.encodeSessions(s.shardTime),
+	}
+}
+
+// FreezeMemtable starts a new memtable and returns the old one, which stays
+// readable until DropFrozen. At most one table is frozen.
+func (s *State) FreezeMemtable() *memtable.Table {
+	s.frozen, s.active = s.active, memtable.New()
+	return s.frozen
+}
+
+// DropFrozen releases the frozen memtable once the engine holds its records.
+func (s *State) DropFrozen() {
+	s.frozen = nil
+	s.generation++
+}
+
+// CaptureMemtables returns immutable memtables, newest first, that hold the
+// unflushed records of [lower, upper).
+func (s *State) CaptureMemtables(lower, upper []byte) []*memtable.Table {
+	tables := []*memtable.Table{s.active.CloneRange(lower, upper)}
+	if s.frozen != nil {
+		tables = append(tables, s.frozen)
+	}
+	return tables
+}
+
+func (s *State) findUnflushed(key []byte) ([]byte, bool) {
+	record, found := s.active.Get(key)
+	if !found && s.frozen != nil {
+		return s.frozen.Get(key)
+	}
+	return record, found
+}

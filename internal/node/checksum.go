@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// maxChecksumCount bounds the views that wait to be checksummed. A replica
+	// skips a request beyond it, and reports that.
+	maxChecksumCount = 64
+	// checksumStartTimeout bounds the wait for a replica to apply a checksum entry.
+	checksumStartTimeout = 10 * time.Second
+)
+
+type checksumResult struct {
+	index    uint64
+	done     chan struct{}
+	checksum *nodev1.Checksum
+	err      error
+}
+
+// checksumRegistry holds each shard's latest checksum.
+type checksumRegistry struct {
+	mutex        sync.Mutex
+	latest       map[uint32]*checksumResult
+	runningCount int
+}
+
+// beginChecksum returns nil if too many checksums are running.
+func (c *checksumRegistry) beginChecksum(shard uint32, index uint64) *checksumResult {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.runningCount == maxChecksumCount {
+		return nil
+	}
+	if c.latest == nil {
+		c.latest = map[uint32]*checksumResult{}
+	}
+	c.runningCount++
+	c.latest[shard] = &checksumResult{index: index, done: make(chan struct{})}
+	return c.latest[shard]
+}
+
+func (c *checksumRegistry) endChecksum(result *checksumResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runningCount--
+	close(result.done)
+}
+
+func (c *checksumRegistry) getLatest(shard uint32) *checksumResult {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.latest[shard]
+}
+
+func (w *worker) ComputeChecksum(r *replica.Replica) {
+	s := w.store
+	result := s.checksums.beginChecksum(r.GetShard(), r.GetAppliedIndex())
+	if result == nil {
+		return
+	}
+	source, err := w.captureReplica(w.shards[r.GetShard()])
+	if result.err = err; err != nil {
+		s.checksums.endChecksum(result)
+		return
+	}
+	compute := func() {
+		defer s.checksums.endChecksum(result)
+		defer source.view.Close()
+		// A checksum reads as much as a snapshot, so it shares that budget.
+		if result.err = s.snapshots.sendSlots.Acquire(s.ctx, 1); result.err == nil {
+			defer s.snapshots.sendSlots.Release(1)
+			result.checksum, err = snapshot.ComputeChecksum(s.ctx, source.state, source.view, s.snapshots.sendRate)
+			result.err = s.checkReadError(err)
+		}
+	}
+	if !s.startJob(compute) {
+		// The context has ended, so this only releases the view.
+		compute()
+	}
+}
+
+// waitForChecksum returns the local replica's checksum at an index.
+func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64) (*nodev1.Checksum, error) {
+	deadline := time.Now().Add(checksumStartTimeout)
+	for {
+		appliedIndex, err := callReplica(ctx, s, shard, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
+		if err != nil {
+			return nil, err
+		}
+		if result := s.checksums.getLatest(shard); result != nil && result.index == index {
+			select {
+			case <-result.done:
+				return result.checksum, result.err
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			}
+		}
+		if appliedIndex >= index || time.Now().After(deadline) {
+			return nil, fmt.Errorf("%w: shard %d is at index %d and has no checksum at index %d", replica.ErrRefused, shard, appliedIndex, index)
+		}
+		time.Sleep(replica.TickInterval / 2)
+	}
+}

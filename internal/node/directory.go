@@ -1,0 +1,132 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/dorellpay/onelog/internal/disk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// The names in a data directory.
+const (
+	LockName   = "LOCK"
+	LogName    = "log"
+	TablesName = "tables"
+
+	identityName = "identity"
+	topologyName = "topology"
+	// damagedName holds the reason for which the store must never run again.
+	damagedName = "damaged"
+	// discardName exists while a store is being created or erased. A start that
+	// finds it deletes the store, which makes both steps atomic.
+	discardName = "discard"
+
+	fileFormatVersion = 1
+)
+
+// directory is a node's data directory.
+type directory struct {
+	fs   disk.FS
+	path string
+}
+
+func (d directory) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d directory) hasFile(name string) (bool, error) {
+	_, err := d.fs.Stat(d.joinPath(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (d directory) writeFile(name string, payload []byte) error {
+	return disk.WriteFile(d.fs, d.joinPath(name), fileFormatVersion, payload)
+}
+
+func (d directory) writeMessage(name string, message interface{ MarshalVT() ([]byte, error) }) error {
+	payload, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return d.writeFile(name, payload)
+}
+
+func (d directory) readMessage(name string, message interface{ UnmarshalVT([]byte) error }) error {
+	payload, err := disk.ReadFile(d.fs, d.joinPath(name), fileFormatVersion)
+	if err != nil {
+		return err
+	}
+	if err := message.UnmarshalVT(payload); err != nil {
+		return fmt.Errorf("decode %s: %w: %w", d.joinPath(name), err, disk.ErrCorrupt)
+	}
+	return nil
+}
+
+func (d directory) removeFiles(names ...string) error {
+	for _, name := range names {
+		if err := d.fs.RemoveAll(d.joinPath(name)); err != nil {
+			return err
+		}
+	}
+	handle, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// eraseStore deletes the store. The discard marker must exist.
+func (d directory) eraseStore() error {
+	if err := d.removeFiles(identityName, topologyName, LogName, TablesName, damagedName); err != nil {
+		return err
+	}
+	return d.removeFiles(discardName)
+}
+
+// loadIdentity returns nil if the directory has no store.
+func (d directory) loadIdentity() (*nodev1.Identity, error) {
+	if discard, err := d.hasFile(discardName); err != nil {
+		return nil, err
+	} else if discard {
+		return nil, d.eraseStore()
+	}
+	identity := &nodev1.Identity{}
+	err := d.readMessage(identityName, identity)
+	if err == nil {
+		return identity, nil
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range []string{topologyName, LogName, TablesName, damagedName} {
+		if found, err := d.hasFile(name); err != nil {
+			return nil, err
+		} else if found {
+			return nil, fmt.Errorf("%s exists, but %s does not: %w", d.joinPath(name), identityName, disk.ErrCorrupt)
+		}
+	}
+	return nil, nil
+}
+
+func (d directory) loadTopology() (*nodev1.Topology, error) {
+	topology := &nodev1.Topology{}
+	if err := d.readMessage(topologyName, topology); errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", err, disk.ErrCorrupt)
+	} else if err != nil {
+		return nil, err
+	}
+	return topology, nil
+}
+
+// checkDamage returns disk.ErrCorrupt if an earlier process found damage.
+func (d directory) checkDamage() error {
+	reason, err := disk.ReadFile(d.fs, d.joinPath(damagedName), fileFormatVersion)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("found before this start: %s: %w", reason, disk.ErrCorrupt)
+}

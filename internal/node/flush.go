@@ -1,0 +1,199 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/engine"
+)
+
+const (
+	// phaseCount is the number of groups of shards that take turns to flush.
+	phaseCount = 32
+	// maxFlushCount bounds the shards of one ingestion.
+	maxFlushCount = 32
+	// flushRetryMs follows a flush that failed.
+	flushRetryMs = 500
+	// maxMemtableSize bounds the time to sort or copy one memtable.
+	maxMemtableSize = 32 << 20
+)
+
+// usage is what a replica holds until it flushes, in bytes.
+type usage struct {
+	memtable, log int64
+}
+
+func (u usage) exceeds(limit usage) bool { return u.memtable > limit.memtable || u.log > limit.log }
+
+// flushState is the flush bookkeeping of one replica.
+type flushState struct {
+	flushedIndex, flushedBytes uint64
+	usage                      usage
+	// request is not nil while a memtable is frozen. frozenBytes is the applied bytes at that moment.
+	request     *engine.FlushRequest
+	frozenBytes uint64
+	// done is not nil while the request is being written, and is closed afterwards.
+	done chan struct{}
+}
+
+// flusher decides when a worker's replicas flush, and which must stop taking entries.
+//
+// Shards flush in turn as the log grows, so that the disk sees a steady flow
+// and no entry gets older than the replay budget. Memory pressure, and a shard
+// that is large by itself, flush earlier.
+type flusher struct {
+	total usage
+	// A trigger starts a flush, and a limit throttles. A shard's limit is a
+	// fraction of the worker's, so one shard that cannot flush throttles only itself.
+	totalTrigger, totalLimit, shardTrigger, shardLimit usage
+	// phaseBytes is the log growth between two turns, and phase the last turn.
+	phaseBytes, phase uint64
+
+	running, hasLargeShard bool
+	retryTime              int64
+}
+
+func (f *flusher) initialize(config *Config) {
+	workerCount := int64(config.WorkerCount)
+	f.totalLimit = usage{config.MemtableBudget / workerCount, config.LogReplayBudget / workerCount}
+	f.totalTrigger = usage{f.totalLimit.memtable * 3 / 4, f.totalLimit.log * 3 / 4}
+	f.shardLimit = usage{min(f.totalLimit.memtable/2, 3*maxMemtableSize), f.totalLimit.log / 3}
+	f.shardTrigger = usage{f.shardLimit.memtable / 3, f.shardLimit.log / 3}
+	f.phaseBytes = uint64(config.LogReplayBudget) * 2 / 3 / phaseCount
+}
+
+func (f *flusher) updateUsage(hosted *hostedReplica) {
+	f.releaseUsage(hosted)
+	state := &hosted.flush
+	if hosted.GetAppliedIndex() > state.flushedIndex {
+		state.usage = usage{int64(hosted.GetState().GetMemtableSize()), int64(hosted.GetAppliedBytes() - state.flushedBytes)}
+	}
+	f.total = usage{f.total.memtable + state.usage.memtable, f.total.log + state.usage.log}
+	f.hasLargeShard = f.hasLargeShard || state.usage.exceeds(f.shardTrigger)
+}
+
+func (f *flusher) releaseUsage(hosted *hostedReplica) {
+	f.total = usage{f.total.memtable - hosted.flush.usage.memtable, f.total.log - hosted.flush.usage.log}
+	hosted.flush.usage = usage{}
+}
+
+func (f *flusher) isOverLimit(hosted *hostedReplica) bool {
+	return hosted.flush.usage.exceeds(f.shardLimit) || (f.total.exceeds(f.totalLimit) && hosted.flush.usage != usage{})
+}
+
+func (f *flusher) isUrgent() bool {
+	return !f.running && (f.hasLargeShard || f.total.exceeds(f.totalTrigger))
+}
+
+// selectFlushes returns the replicas to flush now. pinning are the shards whose
+// entries the log wants to drop.
+func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
+	f, s := &w.flusher, w.store
+	stats := s.log.GetStats()
+	phase := (stats.PayloadBytes + stats.PaddingBytes) / f.phaseBytes
+	// The node ID keeps the replicas of one shard from flushing together.
+	firstPhase, turnCount := f.phase+1+uint64(s.identity.NodeId)*7, phase-f.phase
+	f.phase, f.hasLargeShard = phase, false
+
+	var others []*hostedReplica
+	for index, hosted := range w.replicas {
+		state := &hosted.flush
+		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex ||
+			(s.config.HoldFlush != nil && s.config.HoldFlush(hosted.GetShard())) {
+			continue
+		}
+		hasTurn := (uint64(index)-firstPhase)%phaseCount < turnCount
+		if hasTurn || state.request != nil || state.usage.exceeds(f.shardTrigger) || slices.Contains(pinning, hosted.GetShard()) {
+			selected = append(selected, hosted)
+		} else {
+			others = append(others, hosted)
+		}
+	}
+	if len(selected) > 0 || !f.total.exceeds(f.totalTrigger) {
+		return selected
+	}
+
+	// The largest shards free the most per table.
+	getSize := func(u usage) int64 { return u.log }
+	if f.total.memtable > f.totalTrigger.memtable {
+		getSize = func(u usage) int64 { return u.memtable }
+	}
+	slices.SortFunc(others, func(a, b *hostedReplica) int { return cmp.Compare(getSize(b.flush.usage), getSize(a.flush.usage)) })
+	excess := getSize(f.total) - getSize(f.totalTrigger) + getSize(f.totalLimit)/16
+	for ; excess > 0 && len(selected) < min(len(others), maxFlushCount); excess -= getSize(selected[len(selected)-1].flush.usage) {
+		selected = others[:len(selected)+1]
+	}
+	return selected
+}
+
+// startFlush freezes the selected memtables and writes them in the background.
+func (w *worker) startFlush(pinning []uint32) {
+	f, s := &w.flusher, w.store
+	if f.running || w.now < f.retryTime {
+		return
+	}
+	selected := w.selectFlushes(pinning)
+	if len(selected) == 0 {
+		return
+	}
+	done := make(chan struct{})
+	requests := make([]engine.FlushRequest, len(selected))
+	for index, hosted := range selected {
+		state := &hosted.flush
+		if state.request == nil {
+			state.request = &engine.FlushRequest{Span: hosted.span, State: hosted.ExportState(), Table: hosted.GetState().FreezeMemtable()}
+			state.frozenBytes = hosted.GetAppliedBytes()
+		}
+		requests[index], state.done = *state.request, done
+	}
+	f.running = true
+	// An entry can be applied before the local log has it. The tables must not get ahead of the log.
+	ticket := w.submitBatch()
+	s.startJob(func() {
+		defer close(done)
+		err := s.writeTables(s.ctx, ticket, requests)
+		w.post(func() { w.finishFlush(selected, err) })
+	})
+}
+
+func (s *store) writeTables(ctx context.Context, ticket uint64, requests []engine.FlushRequest) error {
+	if err := s.log.WaitDurable(ctx, ticket); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(requests, maxFlushCount) {
+		if err := s.engine.Flush(ctx, batch); err != nil {
+			return s.checkReadError(err)
+		}
+	}
+	return nil
+}
+
+func (w *worker) finishFlush(flushed []*hostedReplica, err error) {
+	f, s := &w.flusher, w.store
+	f.running = false
+	if err != nil {
+		f.retryTime = w.now + flushRetryMs
+		if s.flushProblem.Swap(new("flush failed: "+err.Error())) == nil {
+			s.logger.Error("flush failed; retrying", "error", err)
+		}
+	} else {
+		s.flushProblem.Store(nil)
+	}
+	for _, hosted := range flushed {
+		state := &hosted.flush
+		if state.done = nil; err != nil {
+			continue
+		}
+		state.flushedIndex, state.flushedBytes, state.request = state.request.State.Index, state.frozenBytes, nil
+		hosted.GetState().DropFrozen()
+		s.log.SetFlushedIndex(hosted.GetShard(), state.flushedIndex)
+		f.updateUsage(hosted)
+	}
+	for _, hosted := range w.replicas {
+		f.hasLargeShard = f.hasLargeShard || hosted.flush.usage.exceeds(f.shardTrigger)
+		if hosted.ResumeWaiting() {
+			w.markDirty(hosted)
+		}
+	}
+}

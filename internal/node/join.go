@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/replica"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// changeDirectory runs change with the phase held still.
+func (n *Node) changeDirectory(ctx context.Context, change func(*phase) error) (*nodev1.Empty, error) {
+	if err := n.directoryLock.Acquire(ctx, 1); err != nil {
+		return nil, convertError(err)
+	}
+	defer n.directoryLock.Release(1)
+	return &nodev1.Empty{}, convertError(change(n.phase.Load()))
+}
+
+// requestReload makes Run read the directory again. The caller holds directoryLock.
+func (n *Node) requestReload(identity *nodev1.Identity) {
+	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
+	n.reload <- struct{}{}
+}
+
+func checkTopology(topology *nodev1.Topology) error {
+	if count := len(topology.GetShards()); count < 2 || count > int(keyspace.MaxShardCount)+1 {
+		return fmt.Errorf("%w: the topology has %d data shards, expected 1 to %d", replica.ErrRefused, count-1, keyspace.MaxShardCount)
+	}
+	for shard, placement := range topology.Shards {
+		if len(placement.GetNodeIds()) == 0 {
+			return fmt.Errorf("%w: the topology places shard %d on no node", replica.ErrRefused, shard)
+		}
+	}
+	return nil
+}
+
+// Join returns once the new store is open.
+func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev1.Empty, error) {
+	n, topology := v.node, request.Topology
+	identity := &nodev1.Identity{
+		ClusterId: topology.GetClusterId(), ClusterName: topology.GetClusterName(),
+		NodeId: request.NodeId, StoreId: findDescriptor(topology, request.NodeId).GetStoreId(),
+	}
+	result, err := n.changeDirectory(ctx, func(current *phase) error {
+		switch err := checkTopology(topology); {
+		case err != nil:
+			return err
+		case current.identity.EqualVT(identity):
+			return nil
+		case current.state != nodev1.NodeStatus_STATE_EMPTY || identity.StoreId != current.identity.StoreId:
+			return fmt.Errorf("%w: join names store %016x, but the node has store %016x in state %s",
+				replica.ErrRefused, identity.StoreId, current.identity.StoreId, current.state)
+		case identity.ClusterName != n.config.ClusterName:
+			return fmt.Errorf("%w: cluster name %q, but this node has cluster-name %q", replica.ErrRefused, identity.ClusterName, n.config.ClusterName)
+		}
+		n.config.Logger.Info("joining the cluster", "node_id", identity.NodeId, "cluster_name", identity.ClusterName)
+		if err := n.createStore(context.WithoutCancel(ctx), identity, request); err != nil {
+			n.requestReload(&nodev1.Identity{})
+			return fmt.Errorf("create store: %w", err)
+		}
+		n.requestReload(identity)
+		return nil
+	})
+	for err == nil && n.phase.Load().state == nodev1.NodeStatus_STATE_STARTING {
+		time.Sleep(5 * time.Millisecond)
+		err = convertError(ctx.Err())
+	}
+	return result, err
+}
+
+func (v *service) SetTopology(ctx context.Context, topology *nodev1.Topology) (*nodev1.Empty, error) {
+	n := v.node
+	return n.changeDirectory(ctx, func(current *phase) error {
+		s, previous := current.store, n.LoadTopology()
+		switch err := checkTopology(topology); {
+		case err != nil:
+			return err
+		case s == nil:
+			return fmt.Errorf("the node has no open store: its state is %s", current.state)
+		case topology.ClusterId != previous.ClusterId || len(topology.Shards) != len(previous.Shards):
+			return fmt.Errorf("%w: the topology is for cluster %016x, but this is cluster %016x", replica.ErrRefused, topology.ClusterId, previous.ClusterId)
+		case topology.Version <= previous.Version:
+			return nil
+		}
+		if own := findDescriptor(topology, s.identity.NodeId); own != nil && own.StoreId != s.identity.StoreId {
+			s.reportDamage(fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", s.identity.StoreId, own.Id, own.StoreId))
+			return nil
+		}
+		if err := n.directory.writeMessage(topologyName, topology); err != nil {
+			return err
+		}
+		n.topology.Store(topology)
+		s.postToAll((*worker).applyTopology)
+		return nil
+	})
+}
+
+func (v *service) GetTopology(context.Context, *nodev1.Empty) (*nodev1.Topology, error) {
+	if topology := v.node.LoadTopology(); topology != nil {
+		return topology, nil
+	}
+	return nil, convertError(errors.New("the node has not joined a cluster"))
+}
+
+func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequest) (*nodev1.Empty, error) {
+	n := v.node
+	return n.changeDirectory(ctx, func(current *phase) error {
+		if current.state != nodev1.NodeStatus_STATE_DAMAGED || request.StoreId != current.identity.StoreId {
+			return fmt.Errorf("%w: erase names store %016x, but the node has store %016x in state %s",
+				replica.ErrRefused, request.StoreId, current.identity.StoreId, current.state)
+		}
+		n.config.Logger.Info("erasing the damaged store")
+		// Without its log the store cannot run again, and the marker gets room on a full disk.
+		if err := n.directory.removeFiles(LogName); err != nil {
+			return err
+		}
+		if err := n.directory.writeFile(discardName, nil); err != nil {
+			return err
+		}
+		n.requestReload(&nodev1.Identity{})
+		return nil
+	})
+}

@@ -1,0 +1,230 @@
+// Package node runs the replicas of one process: workers, recovery, flushing,
+// snapshots, and the life cycle of the store.
+//
+// A node is empty until it joins a cluster, then active. Corruption or an old
+// disk makes it damaged: it leaves Raft at once, and becomes empty again only
+// after the removal of its replicas has committed.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/transport"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// phase is the immutable description of a node's current state.
+type phase struct {
+	state    nodev1.NodeStatus_State
+	identity *nodev1.Identity
+	// store is not nil while the node is active or stopping.
+	store   *store
+	problem string
+}
+
+// Node is one member of a cluster.
+type Node struct {
+	config    Config
+	directory directory
+	lock      io.Closer
+	metrics   *metrics
+
+	phase    atomic.Pointer[phase]
+	topology atomic.Pointer[nodev1.Topology]
+	// directoryLock serializes the changes of the identity, the topology and the phase.
+	directoryLock *semaphore.Weighted
+	// reload tells Run that Join or EraseStore has changed the directory.
+	reload chan struct{}
+}
+
+// New locks the data directory, and checks that it belongs to the configured cluster.
+func New(config Config) (*Node, error) {
+	if err := config.resolveDefaults(); err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: config, directory: directory{config.FS, config.DataDirectory},
+		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1),
+	}
+	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
+	if err := disk.MakeDirectory(config.FS, config.DataDirectory); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	var err error
+	if n.lock, err = config.FS.Lock(n.directory.joinPath(LockName)); err != nil {
+		return nil, fmt.Errorf("data directory %s is locked by another process: %w", config.DataDirectory, err)
+	}
+	identity, err := n.directory.loadIdentity()
+	if errors.Is(err, disk.ErrCorrupt) {
+		err = nil // Run reports it.
+	} else if identity != nil && identity.ClusterName != config.ClusterName {
+		err = fmt.Errorf("data directory %s belongs to another cluster: its cluster name is %q, but cluster-name is %q",
+			config.DataDirectory, identity.ClusterName, config.ClusterName)
+	}
+	if err == nil {
+		n.metrics, err = newMetrics(n)
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.lock.Close())
+	}
+	return n, nil
+}
+
+// Run serves until ctx ends or the disk fails, and then unlocks the directory.
+func (n *Node) Run(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, n.lock.Close()) }()
+	listener, err := n.config.Network.Listen(ctx, n.config.PeerListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	var acceptor sync.WaitGroup
+	acceptor.Go(func() { n.acceptPeers(listener) })
+	defer acceptor.Wait()
+	defer listener.Close()
+
+	for err == nil && ctx.Err() == nil {
+		err = n.runDirectory(ctx)
+	}
+	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STOPPING, identity: n.phase.Load().identity})
+	return err
+}
+
+// runDirectory serves the directory's content until that changes or ctx ends.
+func (n *Node) runDirectory(ctx context.Context) error {
+	identity, err := n.directory.loadIdentity()
+	if identity == nil {
+		n.topology.Store(nil)
+		identity = &nodev1.Identity{StoreId: rand.Uint64() | 1}
+	} else {
+		err = n.runStore(ctx, identity)
+	}
+	switch {
+	case errors.Is(err, disk.ErrCorrupt):
+		n.config.Logger.Error("the store is damaged, and will be rebuilt from its peers", "error", err)
+		if n.directory.checkDamage() == nil {
+			if markError := n.directory.writeFile(damagedName, []byte(err.Error())); markError != nil {
+				n.config.Logger.Error("cannot record the damage", "error", markError)
+			}
+		}
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: err.Error()})
+	case err != nil || ctx.Err() != nil:
+		return err
+	default:
+		n.config.Logger.Info("the data directory is empty; waiting to be added to a cluster")
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_EMPTY, identity: identity})
+	}
+	select {
+	case <-n.reload:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// runStore returns nil only when ctx has ended.
+func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
+	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
+	topology, err := n.directory.loadTopology()
+	if err != nil {
+		return err
+	}
+	n.topology.Store(topology)
+	if err := n.directory.checkDamage(); err != nil {
+		return err
+	}
+	s, err := openStore(n, identity)
+	if err != nil {
+		return err
+	}
+	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_ACTIVE, identity: identity, store: s})
+	select {
+	case <-ctx.Done():
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STOPPING, identity: identity, store: s})
+		s.handOverLeadership()
+	case <-s.ctx.Done():
+	}
+	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
+	return s.close()
+}
+
+// setPhase waits for a Join, SetTopology or EraseStore that is in progress.
+func (n *Node) setPhase(next *phase) {
+	_ = n.directoryLock.Acquire(context.Background(), 1)
+	defer n.directoryLock.Release(1)
+	n.phase.Store(next)
+}
+
+func (n *Node) acceptPeers(listener net.Listener) {
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			// The usual cause, a lack of file descriptors, is transient.
+			time.Sleep(transport.TickInterval)
+			continue
+		}
+		if s := n.phase.Load().store; s == nil || !s.startJob(func() { s.transport.ServeConnection(socket) }) {
+			_ = socket.Close()
+		}
+	}
+}
+
+// LoadTopology returns the node's copy of the topology, which is immutable, or
+// nil before the node has joined.
+func (n *Node) LoadTopology() *nodev1.Topology { return n.topology.Load() }
+
+// GetNodeID returns the node's ID, or 0 before it has joined.
+func (n *Node) GetNodeID() uint32 { return n.phase.Load().identity.NodeId }
+
+// GetClusterTime returns the median of the known clocks, in Unix milliseconds.
+func (n *Node) GetClusterTime() uint64 {
+	now := n.config.Clock.GetUnixMilli()
+	s := n.phase.Load().store
+	if s == nil {
+		return uint64(now)
+	}
+	elapsed := s.transport.GetElapsedMilli()
+	offsets := []int64{now - elapsed}
+	for _, peer := range s.transport.ListPeers() {
+		if offset, known := peer.GetClockOffset(); known {
+			offsets = append(offsets, offset)
+		}
+	}
+	return uint64(elapsed + replica.SelectMedian(offsets))
+}
+
+// IsReady reports whether every replica that the node should host has caught up.
+func (n *Node) IsReady() bool {
+	current := n.phase.Load()
+	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady()
+}
+
+// IsMetadataLeader reports whether this node leads the metadata group.
+func (n *Node) IsMetadataLeader() bool {
+	s := n.phase.Load().store
+	return s != nil && s.leadsMetadata.Load()
+}
+
+// GetService returns the node's control interface.
+func (n *Node) GetService() nodev1.NodeServer { return &service{node: n} }
+
+func findDescriptor(topology *nodev1.Topology, nodeID uint32) *nodev1.NodeDescriptor {
+	for _, descriptor := range topology.GetNodes() {
+		if descriptor.Id == nodeID {
+			return descriptor
+		}
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/request"
+)
+
+const (
+	// readerCount is the number of concurrent engine reads.
+	readerCount = 16
+	// fetchBatchSize trades the cost of a handoff against waiting behind a cold read.
+	fetchBatchSize = 16
+)
+
+type readItem struct {
+	replica *replica.Replica
+	task    *replica.Task
+}
+
+// readJob is a batch of point lookups, or one scan with its view.
+type readJob struct {
+	worker *worker
+	items  []readItem
+	view   *engine.View
+	err    error
+}
+
+func (j *readJob) closeView() {
+	if j.view != nil {
+		j.err = errors.Join(j.err, j.view.Close())
+	}
+}
+
+func (w *worker) FetchRecords(r *replica.Replica, task *replica.Task) {
+	w.fetches = append(w.fetches, readItem{r, task})
+}
+
+func (w *worker) ScanRecords(r *replica.Replica, task *replica.Task) {
+	lower, upper := task.GetScanBounds()
+	job := readJob{worker: w, items: []readItem{{r, task}}}
+	if job.view, job.err = w.store.engine.NewView(lower, upper, r.GetState().CaptureMemtables(lower, upper)...); job.err != nil {
+		w.finishReadJob(job)
+		return
+	}
+	w.store.readJobs <- job
+}
+
+func (w *worker) dispatchFetches() {
+	for items := range slices.Chunk(w.fetches, fetchBatchSize) {
+		w.store.readJobs <- readJob{worker: w, items: slices.Clone(items)}
+	}
+	clear(w.fetches)
+	w.fetches = w.fetches[:0]
+}
+
+func (w *worker) finishReadJob(job readJob) {
+	w.mutex.Lock()
+	w.inbox.reads = append(w.inbox.reads, job)
+	w.mutex.Unlock()
+	w.signal()
+}
+
+func (w *worker) resumeTasks(job readJob) {
+	for _, item := range job.items {
+		item.replica.ResumeTask(item.task, job.err)
+		w.markShardDirty(item.task.Shard)
+	}
+}
+
+func (s *store) runReader() {
+	keyBuffer := make([]byte, 0, keyspace.PrefixSize+request.MaxKeySize)
+	for done := s.ctx.Done(); ; {
+		select {
+		case <-done:
+			return
+		case job := <-s.readJobs:
+			if job.view != nil {
+				job.err = job.items[0].task.RunScan(job.view)
+				job.closeView()
+			} else {
+				job.err = s.fetchRecords(job.items, keyBuffer)
+			}
+			job.err = s.checkReadError(job.err)
+			job.worker.finishReadJob(job)
+		}
+	}
+}
+
+func (s *store) fetchRecords(items []readItem, keyBuffer []byte) error {
+	reader, err := s.engine.NewReader()
+	if err != nil {
+		return err
+	}
+	for _, item := range items {
+		if err = item.task.FetchRecords(reader, keyBuffer); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, reader.Close())
+}

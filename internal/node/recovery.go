@@ -1,0 +1,160 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/memtable"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// recoverReplicas loads each shard's flushed state and replays only the later entries.
+//
+// Creation, snapshot installation and erasure all change the engine first and
+// the log second. So the engine may be ahead of the log, and is then right. A
+// log that is ahead of the engine means that tables were lost.
+func (s *store) recoverReplicas() error {
+	logs, flushedIndexes := s.log.GetShards(), map[uint32]uint64{}
+	for shard := range s.shardCount + 1 {
+		applied, err := s.engine.LoadState(keyspace.GetSpan(shard, s.shardCount))
+		if err != nil {
+			return fmt.Errorf("load the state of shard %d: %w", shard, err)
+		}
+		stored, hasLog := logs[shard]
+		w := s.getWorker(shard)
+		switch {
+		case stored.ReplicaID > applied.GetReplicaId():
+			return fmt.Errorf("shard %d: the log has replica %d, but the tables have replica %d: %w",
+				shard, stored.ReplicaID, applied.GetReplicaId(), disk.ErrCorrupt)
+		case applied == nil:
+			continue
+		case applied.Erased:
+			w.tombstones[shard] = applied.ReplicaId
+			if hasLog {
+				w.batch.Remove(shard)
+			}
+			continue
+		case stored.ReplicaID < applied.ReplicaId:
+			stored = w.resetLog(shard, applied, logstore.HardState{})
+		case stored.TruncatedIndex > applied.Index:
+			return fmt.Errorf("shard %d: the log starts after index %d, but the tables end at index %d: %w",
+				shard, stored.TruncatedIndex, applied.Index, disk.ErrCorrupt)
+		case !containsEntry(stored, applied.Index, applied.Term):
+			stored = w.resetLog(shard, applied, stored.HardState)
+		default:
+			flushedIndexes[shard] = applied.Index
+			s.log.SetFlushedIndex(shard, applied.Index)
+		}
+		hosted, err := w.addReplica(shard, applied, stored)
+		if err != nil {
+			return err
+		}
+		hosted.recoveredIndex = applied.Index
+	}
+
+	err := s.log.Replay(flushedIndexes, func(shard uint32, index, term uint64, entryType raftpb.EntryType, data []byte) error {
+		hosted := s.getWorker(shard).shards[shard]
+		hosted.replayedCount++
+		return hosted.RecoverEntry(index, term, entryType, data)
+	})
+	if err != nil {
+		return fmt.Errorf("replay log: %w", err)
+	}
+	for _, w := range s.workers {
+		for _, hosted := range w.replicas {
+			if err := hosted.Start(); err != nil {
+				return err
+			}
+			w.markDirty(hosted)
+		}
+	}
+	return nil
+}
+
+func containsEntry(stored logstore.ShardLog, index, term uint64) bool {
+	foundTerm := stored.TruncatedTerm
+	for _, run := range stored.Terms {
+		if run.FirstIndex <= index {
+			foundTerm = run.Term
+		}
+	}
+	return index <= stored.LastIndex && foundTerm == term
+}
+
+// resetLog makes a shard's log start after the engine's state. The term never decreases.
+func (w *worker) resetLog(shard uint32, applied *nodev1.AppliedState, state logstore.HardState) logstore.ShardLog {
+	if state.Term < applied.Term {
+		state = logstore.HardState{Term: applied.Term}
+	}
+	state.Commit = applied.Index
+	w.batch.Reset(shard, applied.ReplicaId, state, applied.Index, applied.Term)
+	return logstore.ShardLog{
+		ReplicaID: applied.ReplicaId, HardState: state,
+		TruncatedIndex: applied.Index, TruncatedTerm: applied.Term, LastIndex: applied.Index,
+	}
+}
+
+// createStore writes a new store. After an error the directory holds the discard marker.
+func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, request *nodev1.JoinRequest) error {
+	if err := n.directory.writeFile(discardName, nil); err != nil {
+		return err
+	}
+	logOptions := n.config.buildLogOptions(n.directory)
+	logOptions.Create = true
+	log, err := logstore.Open(logOptions)
+	if err != nil {
+		return err
+	}
+	if err := log.Close(); err != nil {
+		return err
+	}
+	engineOptions := n.config.buildEngineOptions(n.directory)
+	engineOptions.Create = true
+	tables, err := engine.Open(engineOptions)
+	if err != nil {
+		return err
+	}
+	if requests := buildInitialStates(request.Topology, identity.NodeId); request.Bootstrap && len(requests) > 0 {
+		err = tables.Flush(ctx, requests)
+	}
+	if err := errors.Join(err, tables.Close()); err != nil {
+		return err
+	}
+	if err := n.directory.writeMessage(topologyName, request.Topology); err != nil {
+		return err
+	}
+	if err := n.directory.writeMessage(identityName, identity); err != nil {
+		return err
+	}
+	return n.directory.removeFiles(discardName)
+}
+
+// buildInitialStates returns the empty replicas that a new cluster places on a node.
+func buildInitialStates(topology *nodev1.Topology, nodeID uint32) (requests []engine.FlushRequest) {
+	for shard, placement := range topology.Shards {
+		position := slices.Index(placement.NodeIds, nodeID)
+		if position < 0 {
+			continue
+		}
+		membership := &nodev1.Membership{Version: 1, NextReplicaId: uint64(len(placement.NodeIds)) + 1}
+		for index, memberNodeID := range placement.NodeIds {
+			membership.Members = append(membership.Members, &nodev1.Member{
+				ReplicaId: uint64(index) + 1, NodeId: memberNodeID, StoreId: findDescriptor(topology, memberNodeID).GetStoreId(),
+			})
+		}
+		requests = append(requests, engine.FlushRequest{
+			Span:  keyspace.GetSpan(uint32(shard), uint32(len(topology.Shards)-1)),
+			Table: memtable.New(),
+			State: &nodev1.AppliedState{Index: 1, Term: 1, Membership: membership, ReplicaId: uint64(position) + 1},
+		})
+	}
+	return requests
+}

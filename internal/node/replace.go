@@ -1,0 +1,124 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/replica"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// replaceReplica replaces all of a shard's local state with the installer's
+// records and the state that decide returns: a snapshot, or a tombstone. decide
+// runs on the worker, and returns nil if there is nothing to do.
+//
+// The old replica is suspended first and its flush is awaited, so that no older
+// table lands on top. The engine changes before the log, as recovery expects.
+func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide func(*worker) (*nodev1.AppliedState, error)) error {
+	// Only the store's own end may interrupt this, or the replica would stay suspended.
+	ctx, w := s.ctx, s.getWorker(shard)
+	if _, inProgress := s.snapshots.replacing.LoadOrStore(shard, true); inProgress {
+		return fmt.Errorf("%w: shard %d is being replaced", replica.ErrRefused, shard)
+	}
+	defer s.snapshots.replacing.Delete(shard)
+
+	var flushDone chan struct{}
+	next, err := callWorker(ctx, w, func() (*nodev1.AppliedState, error) {
+		next, err := decide(w)
+		if hosted := w.shards[shard]; next != nil && hosted != nil {
+			hosted.Deactivate()
+			hosted.suspended, flushDone = true, hosted.flush.done
+		}
+		return next, err
+	})
+	if next == nil {
+		return err
+	}
+	if flushDone != nil {
+		<-flushDone
+	}
+	commitError := s.checkReadError(installer.Commit(ctx, next))
+	_, err = callWorker(ctx, w, func() (struct{}, error) {
+		if commitError == nil {
+			return struct{}{}, w.finishReplacement(shard, next)
+		}
+		if hosted := w.shards[shard]; hosted != nil {
+			hosted.suspended = false
+		}
+		return struct{}{}, commitError
+	})
+	return err
+}
+
+func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) error {
+	var hardState logstore.HardState
+	if previous := w.shards[shard]; previous != nil {
+		if previous.GetID() == next.ReplicaId {
+			hardState = previous.GetHardState()
+		}
+		w.removeReplica(previous)
+	}
+	if next.Erased {
+		w.tombstones[shard] = next.ReplicaId
+		w.batch.Remove(shard)
+		return nil
+	}
+	hosted, err := w.addReplica(shard, next, w.resetLog(shard, next, hardState))
+	if err == nil {
+		err = hosted.Start()
+	}
+	if err != nil {
+		w.store.reportDamage(err)
+		return err
+	}
+	w.activateReplicas()
+	return nil
+}
+
+// decideSnapshot returns the state to install, or nil if the log can reach it.
+func (w *worker) decideSnapshot(target *nodev1.SnapshotTarget, state *nodev1.AppliedState) (*nodev1.AppliedState, error) {
+	shard, identity := target.ShardId, w.store.identity
+	members := state.GetMembership().GetMembers()
+	index := slices.IndexFunc(members, func(m *nodev1.Member) bool {
+		return m.ReplicaId == target.ReplicaId && m.NodeId == identity.NodeId && m.StoreId == identity.StoreId
+	})
+	switch hosted := w.shards[shard]; {
+	case index < 0 || state.Erased || state.Index == 0 || state.Term == 0:
+		return nil, fmt.Errorf("%w: the snapshot of shard %d is not for replica %d on this store", replica.ErrRefused, shard, target.ReplicaId)
+	case hosted != nil && hosted.GetID() == target.ReplicaId:
+		// Processing brings the replica's view of its log up to date.
+		if hosted.Process(); !hosted.NeedsSnapshot(state.Index, state.Term) {
+			return nil, nil
+		}
+	case target.ReplicaId <= w.getHighestReplicaID(shard):
+		return nil, fmt.Errorf("%w: replica %d of shard %d was removed", replica.ErrRefused, target.ReplicaId, shard)
+	case !members[index].Learner && !target.Bootstrap:
+		// A voter that is missing may have voted and acknowledged entries, so it must not return empty.
+		return nil, fmt.Errorf("%w: replica %d of shard %d is a voter, but this store does not have it", replica.ErrRefused, target.ReplicaId, shard)
+	}
+	state.ReplicaId = target.ReplicaId
+	return state, nil
+}
+
+// eraseReplica erases the local replica of a shard if proof shows that its removal has committed.
+func (s *store) eraseReplica(shard uint32, proof *nodev1.Membership) error {
+	installer := s.engine.NewInstaller(keyspace.GetSpan(shard, s.shardCount))
+	defer installer.Abort()
+	return s.replaceReplica(shard, installer, func(w *worker) (*nodev1.AppliedState, error) {
+		hosted := w.shards[shard]
+		if hosted == nil {
+			return nil, nil
+		}
+		replicaID := hosted.GetID()
+		if replicaID >= proof.GetNextReplicaId() || slices.ContainsFunc(proof.Members, func(m *nodev1.Member) bool { return m.ReplicaId == replicaID }) {
+			return nil, fmt.Errorf("%w: membership version %d does not show the removal of replica %d of shard %d",
+				replica.ErrRefused, proof.GetVersion(), replicaID, shard)
+		}
+		s.logger.Info("erasing a removed replica", "shard", shard, "replica_id", replicaID)
+		s.node.metrics.erasedCount.Add(1)
+		return &nodev1.AppliedState{ReplicaId: replicaID, Erased: true}, nil
+	})
+}

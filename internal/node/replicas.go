@@ -1,0 +1,137 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/replica"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// hostedReplica is a replica with the worker's bookkeeping for it.
+type hostedReplica struct {
+	*replica.Replica
+	span  keyspace.Span
+	dirty bool
+	flush flushState
+	// suspended is set while a snapshot or an erasure replaces the replica.
+	suspended bool
+	// recoveredIndex is the flushed index at the start, and replayedCount the entries after it.
+	recoveredIndex, replayedCount uint64
+}
+
+// addReplica creates an inactive replica, which the caller starts.
+func (w *worker) addReplica(shard uint32, applied *nodev1.AppliedState, log logstore.ShardLog) (*hostedReplica, error) {
+	s := w.store
+	created, err := replica.New(replica.Config{
+		Host: w, Scratch: &w.scratch, Logger: s.logger, NodeID: s.identity.NodeId, Shard: shard, Applied: applied, Log: log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	created.SetPreferredNode(s.getPreferredNode(shard))
+	hosted := &hostedReplica{Replica: created, span: keyspace.GetSpan(shard, s.shardCount)}
+	hosted.flush.flushedIndex = applied.Index
+	w.shards[shard], w.replicas = hosted, append(w.replicas, hosted)
+	return hosted, nil
+}
+
+func (w *worker) removeReplica(hosted *hostedReplica) {
+	isRemoved := func(other *hostedReplica) bool { return other == hosted }
+	w.replicas, w.dirty = slices.DeleteFunc(w.replicas, isRemoved), slices.DeleteFunc(w.dirty, isRemoved)
+	w.shards[hosted.GetShard()] = nil
+	w.flusher.releaseUsage(hosted)
+}
+
+// getHighestReplicaID returns the newest replica of a shard that this store has held, or 0.
+func (w *worker) getHighestReplicaID(shard uint32) uint64 {
+	if hosted := w.shards[shard]; hosted != nil {
+		return hosted.GetID()
+	}
+	return w.tombstones[shard]
+}
+
+func (s *store) getPreferredNode(shard uint32) uint32 {
+	return s.node.LoadTopology().Shards[shard].NodeIds[0]
+}
+
+func (w *worker) applyTopology() {
+	s := w.store
+	w.expectedShards = w.expectedShards[:0]
+	for shard, placement := range s.node.LoadTopology().Shards {
+		if s.getWorker(uint32(shard)) == w && slices.Contains(placement.NodeIds, s.identity.NodeId) {
+			w.expectedShards = append(w.expectedShards, uint32(shard))
+		}
+	}
+	for _, hosted := range w.replicas {
+		hosted.SetPreferredNode(s.getPreferredNode(hosted.GetShard()))
+	}
+}
+
+// activateReplicas starts each replica for which a majority of its shard, and
+// every reachable peer, has found no evidence of an old disk.
+func (w *worker) activateReplicas() (anyInactive bool) {
+	topology := w.store.node.LoadTopology()
+	isVerified := func(nodeID uint32) bool {
+		// A node that has left the cluster can never answer.
+		return w.getLink(nodeID).IsVerified() || (nodeID < topology.NextNodeId && findDescriptor(topology, nodeID) == nil)
+	}
+	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.ctx.Err() == nil
+	for _, hosted := range w.replicas {
+		if hosted.IsActive() || hosted.suspended {
+			continue
+		}
+		if attemptedAll && hosted.HasMajorityOn(isVerified) {
+			hosted.Activate()
+			w.markDirty(hosted)
+		} else {
+			anyInactive = true
+		}
+	}
+	return anyInactive
+}
+
+func (w *worker) handlePeerChange(nodeID uint32, up bool) {
+	changed := w.getLink(nodeID)
+	for _, hosted := range w.replicas {
+		hosted.HandlePeerChange(changed, up)
+		w.markDirty(hosted)
+	}
+	w.activateReplicas()
+}
+
+// handleTick reports whether the next tick is due after replica.TickInterval.
+func (w *worker) handleTick() (busy bool) {
+	busy = w.activateReplicas() || w.hadInput
+	w.hadInput = false
+	audits := w.now >= w.nextAudit
+	if audits {
+		w.nextAudit = w.now + replica.AuditInterval.Milliseconds()
+	}
+	for _, hosted := range w.replicas {
+		if audits {
+			hosted.Audit()
+		}
+		if replicaBusy := hosted.Tick(); replicaBusy || audits {
+			busy = true
+			w.markDirty(hosted)
+		}
+	}
+	w.ready.Store(!slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
+		return w.shards[shard] == nil || !w.shards[shard].IsServing()
+	}))
+	if w.store.getWorker(keyspace.MetadataShard) == w {
+		metadata := w.shards[keyspace.MetadataShard]
+		w.store.leadsMetadata.Store(metadata != nil && metadata.IsLeader())
+	}
+	w.memtableBytes.Store(w.flusher.total.memtable)
+	w.startFlush(w.store.log.GetFlushCandidates())
+	return busy
+}
+
+func (w *worker) isHandingOver() bool {
+	return slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool {
+		return hosted.CanHandOver() || hosted.GetTaskCount() > 0
+	})
+}

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/replica"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// service implements the calls of nodev1.NodeServer that act on replicas.
+type service struct {
+	nodev1.UnimplementedNodeServer
+	node *Node
+}
+
+// convertError returns FailedPrecondition for a refusal, and Unavailable for what a retry may fix.
+func convertError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrRefused), errors.Is(err, replica.ErrNotLeader):
+		return status.Error(codes.FailedPrecondition, err.Error())
+	default:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+}
+
+// runOnStore runs job while the store is open. It returns early when job's
+// context ends, because only that unblocks a job that waits on a gRPC stream.
+func runOnStore[T any](ctx context.Context, n *Node, job func(context.Context, context.CancelCauseFunc, *store) (*T, error)) (*T, error) {
+	current := n.phase.Load()
+	s := current.store
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	var result *T
+	done := make(chan error, 1)
+	started := s != nil && s.startJob(func() {
+		defer context.AfterFunc(s.ctx, func() { abort(errStoreClosed) })()
+		var err error
+		result, err = job(ctx, abort, s)
+		done <- err
+	})
+	if !started {
+		return nil, status.Errorf(codes.Unavailable, "the node has no open store: its state is %s", current.state)
+	}
+	select {
+	case err := <-done:
+		return result, convertError(err)
+	case <-ctx.Done():
+		return nil, convertError(context.Cause(ctx))
+	}
+}
+
+func (s *store) checkShard(shard uint32) error {
+	if shard > s.shardCount {
+		return fmt.Errorf("%w: shard %d does not exist, the highest is %d", replica.ErrRefused, shard, s.shardCount)
+	}
+	return nil
+}
+
+// callReplica runs action with the local replica of a shard, on its worker.
+func callReplica[T any](ctx context.Context, s *store, shard uint32, action func(*hostedReplica) (T, error)) (T, error) {
+	w := s.getWorker(shard)
+	return callWorker(ctx, w, func() (result T, err error) {
+		if shard > s.shardCount || w.shards[shard] == nil {
+			return result, fmt.Errorf("%w: this node has no replica of shard %d", replica.ErrRefused, shard)
+		}
+		w.markShardDirty(shard)
+		return action(w.shards[shard])
+	})
+}
+
+func (v *service) ChangeMembership(ctx context.Context, request *nodev1.ChangeMembershipRequest) (*nodev1.Membership, error) {
+	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Membership, error) {
+		var membership *nodev1.Membership
+		finished := make(chan error, 1)
+		_, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (struct{}, error) {
+			return struct{}{}, hosted.ChangeMembership(request, func(err error) {
+				membership = hosted.GetMembership()
+				finished <- err
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case err = <-finished:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.node.metrics.membershipChangeCount.Add(1)
+		s.logger.Info("changed membership", "shard", request.ShardId, "action", request.Action, "member_node_id", request.NodeId)
+		return membership, nil
+	})
+}
+
+func (v *service) TransferLeadership(ctx context.Context, request *nodev1.TransferLeadershipRequest) (*nodev1.Empty, error) {
+	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		return callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (*nodev1.Empty, error) {
+			return &nodev1.Empty{}, hosted.TransferLeadership(request.NodeId)
+		})
+	})
+}
+
+func (v *service) EraseReplica(ctx context.Context, request *nodev1.EraseReplicaRequest) (*nodev1.Empty, error) {
+	return runOnStore(ctx, v.node, func(_ context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		if request.ClusterId != s.identity.ClusterId {
+			return nil, fmt.Errorf("%w: cluster ID %016x, expected %016x", replica.ErrRefused, request.ClusterId, s.identity.ClusterId)
+		}
+		if err := s.checkShard(request.ShardId); err != nil {
+			return nil, err
+		}
+		return &nodev1.Empty{}, s.eraseReplica(request.ShardId, request.Membership)
+	})
+}
+
+func (v *service) InstallSnapshot(stream nodev1.Node_InstallSnapshotServer) error {
+	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		return nil, s.receiveSnapshot(ctx, abort, stream)
+	})
+	return err
+}
+
+func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_ReadShardServer) error {
+	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		if err := s.checkShard(request.ShardId); err != nil {
+			return nil, err
+		}
+		if !request.Local {
+			// A logged request without effects proves that the applied state has every
+			// acknowledged write, and brings shard time up to date.
+			barrier := &onelogv1.Request{Operations: []*onelogv1.Operation{{
+				Type: onelogv1.OperationType_OPERATION_TYPE_DELETE, Key: []byte{0},
+				Condition: onelogv1.Condition_CONDITION_VERSION, ExpectedVersion: 1<<64 - 1,
+			}}}
+			if failure := v.node.Execute(ctx, request.ShardId, barrier).Error; failure != nil {
+				return nil, fmt.Errorf("%w: %s", replica.ErrNotLeader, failure.Message)
+			}
+		}
+		return nil, s.writeSnapshot(ctx, abort, request.ShardId, stream.Send)
+	})
+	return err
+}
+
+func (v *service) StartChecksum(ctx context.Context, request *nodev1.ShardRequest) (*nodev1.Checksum, error) {
+	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Checksum, error) {
+		return callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (*nodev1.Checksum, error) {
+			index, err := hosted.ProposeChecksum()
+			return &nodev1.Checksum{Index: index}, err
+		})
+	})
+}
+
+func (v *service) GetChecksum(ctx context.Context, request *nodev1.GetChecksumRequest) (*nodev1.Checksum, error) {
+	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Checksum, error) {
+		return s.waitForChecksum(ctx, request.ShardId, request.Index)
+	})
+}

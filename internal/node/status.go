@@ -1,0 +1,85 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func (v *service) GetStatus(ctx context.Context, request *nodev1.GetStatusRequest) (*nodev1.NodeStatus, error) {
+	return v.node.getStatus(ctx, !request.OmitReplicas)
+}
+
+func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.NodeStatus, error) {
+	current, config := n.phase.Load(), &n.config
+	status := &nodev1.NodeStatus{
+		State: current.state,
+		Node: &nodev1.NodeDescriptor{
+			Id: current.identity.NodeId, StoreId: current.identity.StoreId, Zone: config.Zone,
+			ClientAddress: config.ClientAddress, PeerAddress: config.PeerAddress, HttpAddress: config.HTTPAddress,
+		},
+		ClusterId: current.identity.ClusterId, ClusterName: config.ClusterName,
+		TopologyVersion: n.LoadTopology().GetVersion(), Problem: current.problem, Ready: n.IsReady(),
+		Counters: n.metrics.collectCounters(),
+	}
+	if current.store == nil {
+		return status, nil
+	}
+	return runOnStore(ctx, n, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.NodeStatus, error) {
+		if s != current.store {
+			return nil, errStoreClosed
+		}
+		s.addStoreStatus(status)
+		if !includeReplicas {
+			return status, nil
+		}
+		return status, s.addReplicaStatus(ctx, status)
+	})
+}
+
+func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
+	log, tables := s.log.GetStats(), s.engine.GetStats()
+	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
+	status.TableBytes = tables.TableBytes
+	for _, w := range s.workers {
+		status.MemtableBytes += uint64(w.memtableBytes.Load())
+	}
+	if stall, err := s.log.GetStall(); err != nil {
+		status.Problem = "the log cannot grow: " + err.Error()
+	} else if stall > maxLogStall {
+		status.Problem = "a log sync has not finished after " + stall.String()
+	} else if problem := s.flushProblem.Load(); problem != nil {
+		status.Problem = *problem
+	}
+
+	counters := status.Counters
+	counters["log_syncs"], counters["log_truncated_segments"] = log.SyncCount, log.TruncatedSegmentCount
+	counters["log_payload_bytes"], counters["log_padding_bytes"] = log.PayloadBytes, log.PaddingBytes
+	counters["log_overhead_bytes"], counters["log_moved_bytes"] = log.OverheadBytes, log.MovedBytes
+	counters["flushes"], counters["flush_bytes"], counters["compaction_bytes"] = tables.FlushCount, tables.FlushBytes, tables.CompactionBytes
+	counters["expiry_bytes"], counters["snapshot_table_bytes"], counters["engine_wal_bytes"] = tables.ExpiryBytes, tables.SnapshotBytes, tables.WALBytes
+	counters["peer_frames"], counters["peer_bytes"] = s.transport.GetSentCounts()
+}
+
+func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus) error {
+	for _, w := range s.workers {
+		replicas, err := callWorker(ctx, w, func() (replicas []*nodev1.ReplicaStatus, _ error) {
+			for _, hosted := range w.replicas {
+				described := hosted.GetStatus()
+				described.FlushedIndex, described.Throttled = hosted.flush.flushedIndex, w.IsThrottled(hosted.Replica)
+				described.MemtableBytes, described.UnflushedBytes = uint64(hosted.flush.usage.memtable), uint64(hosted.flush.usage.log)
+				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
+				replicas = append(replicas, described)
+			}
+			return replicas, nil
+		})
+		if err != nil {
+			return err
+		}
+		status.Replicas = append(status.Replicas, replicas...)
+	}
+	slices.SortFunc(status.Replicas, func(a, b *nodev1.ReplicaStatus) int { return cmp.Compare(a.ShardId, b.ShardId) })
+	return nil
+}

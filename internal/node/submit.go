@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/replica"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// maxAdmittedCount bounds a worker's requests in progress. At capacity they
+	// take well under a second, so a backlog ends soon after its cause.
+	maxAdmittedCount = 16384
+	// taskOverhead approximates the memory of a request beside its keys and values.
+	taskOverhead = 512
+)
+
+// Sink receives the response to a Call, exactly once.
+type Sink = replica.Sink
+
+// Call is a validated request for a shard. The request must not change before the reply.
+type Call struct {
+	Shard   uint32
+	Request *onelogv1.Request
+	Sink    Sink
+}
+
+func (c Call) reply(response *onelogv1.Response) {
+	response.Id = c.Request.Id
+	c.Sink.Reply(response)
+}
+
+// Submit starts calls without blocking. It does not keep the slice.
+func (n *Node) Submit(calls []Call) {
+	s := n.phase.Load().store
+	if s == nil {
+		for _, call := range calls {
+			call.reply(replica.NewRedirect(0))
+		}
+		return
+	}
+	// One allocation serves the whole batch.
+	tasks := make([]replica.Task, len(calls))
+	var workerMask uint64
+	for index, call := range calls {
+		task := &tasks[index]
+		task.Initialize(call.Shard, call.Request)
+		task.Shard, task.Sink, task.Size = call.Shard, call.Sink, taskOverhead
+		for _, operation := range call.Request.Operations {
+			task.Size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
+		}
+		workerMask |= 1 << s.getWorkerIndex(call.Shard)
+	}
+	for index, w := range s.workers {
+		if workerMask&(1<<index) == 0 {
+			continue
+		}
+		for _, task := range w.admitTasks(tasks) {
+			response := kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "the node has too many requests in progress")
+			if s.ctx.Err() != nil {
+				response = replica.NewRedirect(0)
+			}
+			Call{Request: task.Request, Sink: task.Sink}.reply(response)
+		}
+	}
+}
+
+// admitTasks queues the tasks of this worker's shards, and returns those that it refuses.
+func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
+	w.mutex.Lock()
+	for index := range tasks {
+		task := &tasks[index]
+		if w.store.getWorkerIndex(task.Shard) != w.index {
+			continue
+		}
+		if w.closed || w.admittedCount >= maxAdmittedCount || w.admittedBytes >= w.queueLimit {
+			refused = append(refused, task)
+			continue
+		}
+		w.admittedCount++
+		w.admittedBytes += task.Size
+		w.inbox.tasks = append(w.inbox.tasks, task)
+	}
+	w.mutex.Unlock()
+	w.signal()
+	w.store.node.metrics.refusedCount.Add(uint64(len(refused)))
+	return refused
+}
+
+type channelSink chan *onelogv1.Response
+
+func (c channelSink) Reply(response *onelogv1.Response) { c <- response }
+
+// Execute submits one request and waits for its response.
+func (n *Node) Execute(ctx context.Context, shard uint32, request *onelogv1.Request) *onelogv1.Response {
+	sink := make(channelSink, 1)
+	n.Submit([]Call{{Shard: shard, Request: request, Sink: sink}})
+	select {
+	case response := <-sink:
+		return response
+	case <-ctx.Done():
+		return kv.NewUnknown(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, ctx.Err().Error())
+	}
+}

@@ -1,0 +1,353 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/wire"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// idleInterval is the time between ticks while no replica has a timeout running.
+const idleInterval = time.Second
+
+type frame struct {
+	nodeID   uint32
+	messages []byte
+}
+
+// inbox is the input that other goroutines queue for a worker.
+type inbox struct {
+	frames  []frame
+	reads   []readJob
+	tasks   []*replica.Task
+	actions []func()
+}
+
+// heldResponse is a Raft response that waits for a ticket of the log.
+type heldResponse struct {
+	ticket   uint64
+	replica  *replica.Replica
+	response *raftpb.Message
+}
+
+type reply struct {
+	task     *replica.Task
+	response *onelogv1.Response
+}
+
+// worker is the one goroutine that runs a set of replicas. It never blocks on
+// the disk or the network. Each cycle takes all queued input, and ends with one
+// log submission and one write per peer for all its shards.
+type worker struct {
+	store      *store
+	index      int
+	queueLimit int
+	wake       chan struct{}
+	loadSlots  *semaphore.Weighted
+	// awaitsLog is set while responses are held.
+	awaitsLog atomic.Bool
+	// ready is set if every replica that this worker should host is serving.
+	ready         atomic.Bool
+	memtableBytes atomic.Int64
+	// stopped is closed when the worker's goroutine has ended.
+	stopped chan struct{}
+
+	mutex                                    sync.Mutex
+	inbox                                    inbox
+	admittedCount, admittedBytes, frameBytes int
+	closed                                   bool
+
+	// The remaining fields belong to the worker's goroutine.
+
+	// shards is indexed by shard ID, and replicas lists its elements that are not nil.
+	shards, replicas, dirty []*hostedReplica
+	// expectedShards are this worker's shards that the topology places on the node.
+	expectedShards []uint32
+	// tombstones holds, by shard, the highest replica ID that was erased.
+	tombstones map[uint32]uint64
+	// links is indexed by node ID, and unsent lists those with queued messages.
+	links, unsent []*link
+
+	spare   inbox
+	scratch replica.Scratch
+	message wire.Message
+	batch   logstore.Batch
+	// held is in ticket order. The responses from submittedCount on have no ticket yet.
+	held           []heldResponse
+	submittedCount int
+	replies        []reply
+	fetches        []readItem
+	flusher        flusher
+
+	// now is the monotonic time at the start of the cycle, in milliseconds.
+	now       int64
+	nextAudit int64
+	// hadInput is set if anything happened since the last tick.
+	hadInput bool
+}
+
+func newWorker(s *store, index int) *worker {
+	w := &worker{
+		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), wake: make(chan struct{}, 1), loadSlots: semaphore.NewWeighted(maxLoadCount),
+		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
+	}
+	w.flusher.initialize(s.config)
+	return w
+}
+
+func (w *worker) signal() {
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (w *worker) signalDurable() {
+	if w.awaitsLog.Load() {
+		w.signal()
+	}
+}
+
+// post runs action on the worker's goroutine, unless the store stops first.
+func (w *worker) post(action func()) {
+	w.mutex.Lock()
+	w.inbox.actions = append(w.inbox.actions, action)
+	w.mutex.Unlock()
+	w.signal()
+}
+
+// callWorker runs action on the worker's goroutine and waits for its result.
+// If ctx ends first, the action may still run.
+func callWorker[T any](ctx context.Context, w *worker, action func() (T, error)) (T, error) {
+	var result, zero T
+	done := make(chan error, 1)
+	w.post(func() {
+		var err error
+		result, err = action()
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return zero, context.Cause(ctx)
+	case <-w.store.ctx.Done():
+		return zero, errStoreClosed
+	}
+}
+
+// receiveFrame drops the frame if the worker is far behind. Raft sends it again.
+func (w *worker) receiveFrame(received frame) {
+	w.mutex.Lock()
+	if w.frameBytes < w.queueLimit {
+		w.frameBytes += len(received.messages)
+		w.inbox.frames = append(w.inbox.frames, received)
+	}
+	w.mutex.Unlock()
+	w.signal()
+}
+
+func (w *worker) run() {
+	defer close(w.stopped)
+	w.applyTopology()
+	timer, idle := time.NewTimer(0), false
+	defer timer.Stop()
+	done := w.store.ctx.Done()
+	for {
+		ticks := false
+		select {
+		case <-w.wake:
+		case <-timer.C:
+			ticks = true
+		case <-done:
+			w.deactivateReplicas()
+			return
+		}
+		w.now = w.store.transport.GetElapsedMilli()
+		w.handleInput()
+		if ticks {
+			idle = !w.handleTick()
+		}
+		w.produceOutput()
+		if idle && !w.hadInput && ticks {
+			timer.Reset(idleInterval)
+		} else if idle || ticks {
+			idle = false
+			timer.Reset(replica.TickInterval)
+		}
+	}
+}
+
+func (w *worker) takeInbox() *inbox {
+	input := &w.spare
+	clear(input.frames)
+	clear(input.reads)
+	clear(input.tasks)
+	clear(input.actions)
+	*input = inbox{input.frames[:0], input.reads[:0], input.tasks[:0], input.actions[:0]}
+	w.mutex.Lock()
+	*input, w.inbox, w.frameBytes = w.inbox, *input, 0
+	w.mutex.Unlock()
+	return input
+}
+
+func (w *worker) handleInput() {
+	input := w.takeInbox()
+	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.actions) > 0
+	w.releaseResponses()
+	for _, received := range input.frames {
+		w.handleFrame(received)
+	}
+	for _, action := range input.actions {
+		action()
+	}
+	w.runTasks(input)
+}
+
+func (w *worker) runTasks(input *inbox) {
+	for _, job := range input.reads {
+		w.resumeTasks(job)
+	}
+	for _, task := range input.tasks {
+		if hosted := w.shards[task.Shard]; hosted != nil {
+			hosted.SubmitTask(task)
+			w.markDirty(hosted)
+		} else {
+			w.Reply(task, replica.NewRedirect(w.store.getPreferredNode(task.Shard)))
+		}
+	}
+}
+
+func (w *worker) handleFrame(received frame) {
+	source, m := w.getLink(received.nodeID), &w.message
+	for decoder := wire.NewDecoder(received.messages); decoder.Len() > 0; {
+		shard, body := decoder.ReadEnvelope()
+		if w.store.getWorkerIndex(shard) != w.index {
+			continue
+		}
+		if err := wire.DecodeMessage(shard, body, m); err != nil || shard > w.store.shardCount {
+			w.store.logger.Error("dropped a malformed frame", "peer_node_id", received.nodeID, "shard", shard)
+			return
+		}
+		hosted := w.shards[shard]
+		switch {
+		case hosted != nil && hosted.GetID() == m.To:
+			hosted.HandleMessage(source, m)
+			w.markDirty(hosted)
+		case replica.IsFromLeader(m.Kind) && m.To > w.getHighestReplicaID(shard):
+			source.SendMessage(&wire.Message{Kind: wire.KindReplicaMissing, Shard: shard, From: m.To, To: m.From, Term: m.Term})
+		}
+	}
+}
+
+// releaseResponses delivers the responses whose appends are durable.
+func (w *worker) releaseResponses() {
+	durableTicket, count := w.store.log.GetDurableTicket(), 0
+	for ; count < w.submittedCount && w.held[count].ticket <= durableTicket; count++ {
+		held := w.held[count]
+		held.replica.ReleaseResponse(held.response)
+		if held.response.GetTo() == held.replica.GetID() {
+			w.markShardDirty(held.replica.GetShard())
+		}
+	}
+	w.held, w.submittedCount = slices.Delete(w.held, 0, count), w.submittedCount-count
+}
+
+func (w *worker) markShardDirty(shard uint32) {
+	if hosted := w.shards[shard]; hosted != nil {
+		w.markDirty(hosted)
+	}
+}
+
+func (w *worker) markDirty(hosted *hostedReplica) {
+	if !hosted.dirty {
+		hosted.dirty = true
+		w.dirty = append(w.dirty, hosted)
+	}
+}
+
+// produceOutput processes the replicas that had input, and sends all that they produced.
+func (w *worker) produceOutput() {
+	for _, hosted := range w.dirty {
+		hosted.dirty = false
+		hosted.Process()
+		w.flusher.updateUsage(hosted)
+	}
+	clear(w.dirty)
+	w.dirty = w.dirty[:0]
+
+	w.submitBatch()
+	for _, destination := range w.unsent {
+		destination.flushMessages()
+	}
+	w.unsent = w.unsent[:0]
+	w.dispatchFetches()
+	w.deliverReplies()
+	if w.flusher.isUrgent() {
+		w.startFlush(nil)
+	}
+}
+
+// submitBatch hands the appends to the log, and returns a ticket that covers them.
+func (w *worker) submitBatch() uint64 {
+	w.awaitsLog.Store(len(w.held) > 0)
+	ticket := w.store.log.Submit(&w.batch)
+	for ; w.submittedCount < len(w.held); w.submittedCount++ {
+		w.held[w.submittedCount].ticket = ticket
+	}
+	if len(w.held) > 0 && w.held[0].ticket <= w.store.log.GetDurableTicket() {
+		w.signal()
+	}
+	return ticket
+}
+
+func (w *worker) deliverReplies() {
+	if len(w.replies) == 0 {
+		return
+	}
+	size := 0
+	for _, finished := range w.replies {
+		size += finished.task.Size
+		finished.response.Id = finished.task.Request.Id
+		finished.task.Sink.Reply(finished.response)
+	}
+	w.mutex.Lock()
+	w.admittedCount -= len(w.replies)
+	w.admittedBytes -= size
+	w.mutex.Unlock()
+	clear(w.replies)
+	w.replies = w.replies[:0]
+}
+
+// deactivateReplicas answers every task that is not with a reader.
+func (w *worker) deactivateReplicas() {
+	for _, hosted := range w.replicas {
+		hosted.Deactivate()
+	}
+	w.resumeTasks(readJob{items: w.fetches, err: errStoreClosed})
+	w.deliverReplies()
+}
+
+// refuseRemaining runs after the worker and the readers have ended.
+func (w *worker) refuseRemaining() {
+	w.mutex.Lock()
+	w.closed = true
+	w.mutex.Unlock()
+	for len(w.store.readJobs) > 0 {
+		job := <-w.store.readJobs
+		job.closeView()
+		job.err = errStoreClosed
+		job.worker.finishReadJob(job)
+	}
+	w.runTasks(w.takeInbox())
+	w.deliverReplies()
+}

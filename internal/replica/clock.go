@@ -1,0 +1,44 @@
+package replica
+
+import "slices"
+
+// clockRefreshMs is how long an estimate of the voters' clocks is reused.
+const clockRefreshMs = 200
+
+// shardClock caches the median of the voters' clocks, relative to monotonic time.
+type shardClock struct {
+	offset, validUntil int64
+}
+
+// getTime returns the lower median of the voters' wall clocks, in Unix
+// milliseconds, so that one wrong clock moves it in neither direction. It
+// returns 0 until the clocks of a majority are known.
+func (r *Replica) getTime() uint64 {
+	elapsed := r.host.GetElapsedMilli()
+	if elapsed >= r.clock.validUntil {
+		offsets, voterCount := make([]int64, 0, 8), 0
+		for index := range r.members {
+			voter := &r.members[index]
+			if voter.Learner {
+				continue
+			}
+			voterCount++
+			if voter.link == nil {
+				offsets = append(offsets, r.host.GetClockOffset())
+			} else if offset, known := voter.link.GetClockOffset(); known {
+				offsets = append(offsets, offset)
+			}
+		}
+		if 2*len(offsets) <= voterCount {
+			return 0
+		}
+		r.clock = shardClock{offset: SelectMedian(offsets), validUntil: elapsed + clockRefreshMs}
+	}
+	return uint64(max(elapsed+r.clock.offset, 0))
+}
+
+// SelectMedian sorts clock offsets and returns their lower median.
+func SelectMedian(offsets []int64) int64 {
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2]
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/wire"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// snapshotRetryTicks is the pause after a snapshot, in which the follower's
+// answer to the previous state may still arrive.
+const snapshotRetryTicks = 4
+
+// leadership is the state of one term as leader. Discarding it discards the overlay.
+type leadership struct {
+	// evaluator is nil until an entry of this term has been applied.
+	evaluator *kv.Evaluator
+	// proposed are the evaluated tasks, in order. Each waits for its entry.
+	proposed queue[*Task]
+	// The open entry has the number sealedCount.
+	sealedCount, appliedCount uint64
+
+	// confirmations wait for their round, in order.
+	confirmations queue[confirmation]
+	round         uint64
+	needsRound    bool
+
+	// finishChange is not nil while a membership change is proposed.
+	finishChange func(error)
+	transfer     transfer
+
+	// The values at the previous tick.
+	tickLastIndex, tickRound uint64
+}
+
+func (r *Replica) isReadyLeader() bool { return r.leader != nil && r.leader.evaluator != nil }
+
+func (r *Replica) beginLeadership() {
+	r.leader = &leadership{}
+	r.sendEmptyAppends = true
+	for index := range r.members {
+		r.members[index].progress = progress{}
+	}
+	r.failFollowerReads()
+	r.host.RecordElection(r.election.transferTerm == r.term)
+	r.logger.Debug("became leader", "shard", r.shard, "term", r.term)
+}
+
+func (r *Replica) endLeadership() {
+	ended := r.leader
+	r.leader = nil
+	for _, task := range ended.proposed.drain() {
+		if task.IsWrite() {
+			r.finishTask(task, kv.NewUnknown(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the leader changed after the write was proposed"))
+		} else {
+			r.redirectTask(task, ended.transfer.nodeID)
+		}
+	}
+	for _, pending := range ended.confirmations.drain() {
+		if pending.task != nil {
+			r.redirectTask(pending.task, ended.transfer.nodeID)
+		}
+	}
+	for _, task := range r.takeWaiting() {
+		r.redirectTask(task, ended.transfer.nodeID)
+	}
+	if ended.finishChange != nil {
+		ended.finishChange(ErrNotLeader)
+	}
+}
+
+// stepDown fails the library's quorum check: the first check clears the
+// followers' activity, and the second finds none.
+func (r *Replica) stepDown() {
+	r.stepLocal(raftpb.MsgCheckQuorum)
+	r.stepLocal(raftpb.MsgCheckQuorum)
+	r.refreshRole()
+}
+
+// proposeEntry proposes all writes that were evaluated since the last call as one entry.
+func (r *Replica) proposeEntry() {
+	l := r.leader
+	if l.evaluator == nil || l.evaluator.GetEntrySize() == 0 {
+		return
+	}
+	l.sealedCount++
+	r.needsReady = true
+	if err := r.raft.Propose(l.evaluator.SealEntry()); err != nil {
+		// Nothing is evaluated during a transfer or after a role change, so a
+		// dropped proposal is a bug, and the overlay would now be wrong.
+		libraryLogger{r.shard}.Panicf("proposal in term %d was dropped: %v", r.term, err)
+	}
+}
+
+// finishProposal runs after an entry of the current term was applied.
+func (r *Replica) finishProposal(entry *raftpb.Entry) {
+	l := r.leader
+	switch {
+	case l.evaluator == nil:
+		l.evaluator = kv.NewEvaluator(r.state)
+		r.caughtUp = true
+	case entry.GetType() != raftpb.EntryNormal:
+		finish := l.finishChange
+		l.finishChange = nil
+		finish(nil)
+		r.broadcastHeartbeat()
+	default:
+		l.evaluator.RetireEntry(entry.Data)
+		number := l.appliedCount
+		l.appliedCount++
+		for l.proposed.getCount() > 0 && l.proposed.peek().entryNumber == number {
+			r.finishProposedTask(l.proposed.pop())
+		}
+	}
+}
+
+func (r *Replica) broadcastHeartbeat() {
+	if r.leader != nil {
+		r.stepLocal(raftpb.MsgBeat)
+	}
+}
+
+func (r *Replica) recordProgress(follower *member, m *wire.Message) {
+	switch {
+	case m.Kind == kindHeartbeatResponse:
+		follower.commitIndex, follower.throttled = m.Commit, m.Reject
+		r.sendEmptyAppends = true
+	case m.Reject:
+		r.sendEmptyAppends = true
+	case m.Index > follower.matchIndex:
+		follower.matchIndex, follower.advanced, follower.throttled = m.Index, true, false
+	}
+}
+
+// tickLeader sends heartbeats only when something is overdue, so neither an
+// idle shard nor a busy one pays for them.
+func (r *Replica) tickLeader() (busy bool) {
+	l := r.leader
+	idle := r.log.lastIndex == l.tickLastIndex
+	overdue := !r.hasLiveMajority() || l.transfer.started
+	if l.confirmations.getCount() > 0 && l.confirmations.peek().round <= l.tickRound {
+		overdue, l.needsRound = true, true
+	}
+	for index := range r.members {
+		follower := &r.members[index]
+		follower.snapshotDelay = max(follower.snapshotDelay-1, 0)
+		if follower.link == nil || !follower.isLive() || follower.receivesSnapshot {
+			continue
+		}
+		stalled := follower.matchIndex < l.tickLastIndex && !follower.advanced
+		overdue = overdue || stalled || (idle && follower.commitIndex < r.hardState.Commit)
+		busy = busy || follower.matchIndex < r.log.lastIndex
+		follower.advanced = false
+	}
+	l.tickLastIndex, l.tickRound = r.log.lastIndex, l.round
+	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0
+	if overdue {
+		r.raft.Tick()
+		r.refreshRole()
+	}
+	return busy
+}
+
+func (r *Replica) startSnapshot(to *member) {
+	switch {
+	case to.receivesSnapshot:
+	case to.snapshotDelay > 0 || !to.isLive():
+		r.raft.ReportSnapshot(to.ReplicaId, raft.SnapshotFailure)
+	default:
+		to.receivesSnapshot = true
+		r.host.SendSnapshot(r, to.Member)
+	}
+}
+
+// FinishSnapshot delivers the result of Host.SendSnapshot.
+func (r *Replica) FinishSnapshot(replicaID uint64, succeeded bool) {
+	to := r.findMember(replicaID)
+	if to == nil {
+		return
+	}
+	to.receivesSnapshot, to.snapshotDelay = false, snapshotRetryTicks
+	status := raft.SnapshotFailure
+	if succeeded {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(replicaID, status)
+	r.broadcastHeartbeat()
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+const (
+	kindAppend            = wire.MessageKind(raftpb.MsgApp)
+	kindAppendResponse    = wire.MessageKind(raftpb.MsgAppResp)
+	kindHeartbeat         = wire.MessageKind(raftpb.MsgHeartbeat)
+	kindHeartbeatResponse = wire.MessageKind(raftpb.MsgHeartbeatResp)
+	kindPreVote           = wire.MessageKind(raftpb.MsgPreVote)
+	kindPreVoteResponse   = wire.MessageKind(raftpb.MsgPreVoteResp)
+	kindVote              = wire.MessageKind(raftpb.MsgVote)
+	kindVoteResponse      = wire.MessageKind(raftpb.MsgVoteResp)
+	kindTimeoutNow        = wire.MessageKind(raftpb.MsgTimeoutNow)
+)
+
+// IsFromLeader reports whether only a leader sends messages of this kind.
+func IsFromLeader(kind wire.MessageKind) bool { return kind == kindAppend || kind == kindHeartbeat }
+
+// libraryMessage holds a raftpb.Message and the targets of its pointer fields.
+type libraryMessage struct {
+	message     raftpb.Message
+	messageType raftpb.MessageType
+	fields      wire.Message
+}
+
+func (l *libraryMessage) convertMessage(source *wire.Message) *raftpb.Message {
+	l.messageType, l.fields = raftpb.MessageType(source.Kind), *source
+	m, f := &l.message, &l.fields
+	if m.Type == nil {
+		m.Type, m.To, m.Term, m.Index, m.LogTerm = &l.messageType, &f.To, &f.Term, &f.Index, &f.LogTerm
+		m.Commit, m.Reject, m.RejectHint = &f.Commit, &f.Reject, &f.RejectHint
+	}
+	m.From, m.Context, m.Entries = &f.From, f.Context, f.Entries
+	return m
+}
+
+// HandleMessage processes a message that arrived over link.
+func (r *Replica) HandleMessage(link Link, m *wire.Message) {
+	if !r.active || m.Term == 0 {
+		return
+	}
+	sender := r.findMember(m.From)
+	if sender == nil {
+		r.addGuest(m.From, link)
+	}
+	fromFollower := r.leader != nil && sender != nil && m.Term == r.term
+	switch m.Kind {
+	case kindAppend, kindHeartbeat:
+		r.handleLeaderMessage(sender, m)
+	case kindAppendResponse, kindHeartbeatResponse:
+		if fromFollower {
+			r.recordProgress(sender, m)
+		}
+		r.stepMessage(sender, m, m.Term == r.term)
+	case kindPreVote:
+		r.handlePreVote(sender, m)
+	case kindVote, kindVoteResponse, kindPreVoteResponse:
+		r.stepMessage(sender, m, false)
+	case kindTimeoutNow:
+		r.election.transferTerm = m.Term + 1
+		r.stepMessage(sender, m, false)
+	case wire.KindConfirm:
+		if r.term <= m.Term {
+			r.sendMessage(link, wire.Message{Kind: wire.KindConfirmResponse, To: m.From, Term: m.Term, Index: m.Index})
+		}
+	case wire.KindConfirmResponse:
+		if fromFollower {
+			sender.confirmedRound = max(sender.confirmedRound, m.Index)
+			r.releaseConfirmed()
+		}
+	case wire.KindReadIndex:
+		if sender != nil && r.isReadyLeader() {
+			r.awaitConfirmation(confirmation{follower: sender.ReplicaId, sequence: m.Index})
+		}
+	case wire.KindReadIndexResponse:
+		r.handleReadIndex(sender, m)
+	case wire.KindReplicaMissing:
+		if fromFollower {
+			r.startSnapshot(sender)
+		}
+	}
+}
+
+func (r *Replica) handleLeaderMessage(sender *member, m *wire.Message) {
+	if m.Term >= r.term {
+		r.election.silentAudits = 0
+	}
+	if m.Kind == kindHeartbeat && m.Term >= r.term && m.Commit > r.log.lastIndex {
+		// A heartbeat's commit index is at most what this replica acknowledged.
+		r.host.ReportDamage(fmt.Errorf("old disk: shard %d acknowledged index %d, but its log ends at %d", r.shard, m.Commit, r.log.lastIndex))
+		r.active = false
+		return
+	}
+	if m.Kind == kindAppend && r.host.IsThrottled(r) {
+		return
+	}
+	r.stepMessage(sender, m, m.Term == r.term && m.From == r.leaderID)
+}
+
+// stepMessage passes a message to the library. steady promises that it cannot
+// change the role, the term or the leader, and is not a vote.
+func (r *Replica) stepMessage(sender *member, m *wire.Message, steady bool) {
+	r.needsReady = true
+	// The only error is for a response from a replica that was removed.
+	if steady && sender != nil {
+		// The response to such a message keeps only the From pointer, so the rest is reusable.
+		converted := r.scratch.incoming.convertMessage(m)
+		converted.From = &sender.ReplicaId
+		_ = r.raft.Step(converted)
+		return
+	}
+	_ = r.raft.Step(new(libraryMessage).convertMessage(m))
+	r.refreshRole()
+}
+
+// stepLocal passes one of the library's internal messages to it.
+func (r *Replica) stepLocal(messageType raftpb.MessageType) {
+	r.needsReady = true
+	_ = r.raft.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+}
+
+func (r *Replica) sendMessage(link Link, m wire.Message) {
+	m.Shard, m.From = r.shard, r.id
+	r.scratch.outgoing = m
+	link.SendMessage(&r.scratch.outgoing)
+}
+
+func (r *Replica) sendLibraryMessage(m *raftpb.Message) {
+	link := r.findLink(m.GetTo())
+	if link == nil {
+		return
+	}
+	converted := wire.Message{
+		Kind: wire.MessageKind(m.GetType()), To: m.GetTo(), Term: m.GetTerm(), Index: m.GetIndex(), LogTerm: m.GetLogTerm(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context, Entries: m.Entries,
+	}
+	if converted.Kind == kindHeartbeatResponse {
+		converted.Commit, converted.Reject = r.hardState.Commit, r.host.IsThrottled(r)
+	}
+	r.sendMessage(link, converted)
+}
+
+// ReleaseResponse delivers a response that waited for the log to be durable.
+func (r *Replica) ReleaseResponse(m *raftpb.Message) {
+	isAppendResponse := m.GetType() == raftpb.MsgAppResp
+	// Within one term, an acknowledged prefix is never replaced.
+	acknowledges := isAppendResponse && !m.GetReject() && m.GetTerm() == r.term
+	if acknowledges {
+		r.log.durableIndex = max(r.log.durableIndex, m.GetIndex())
+		r.log.evictEntries(r.appliedIndex)
+	}
+	if m.GetTo() != r.id {
+		r.sendLibraryMessage(m)
+		return
+	}
+	if !r.active {
+		return
+	}
+	if self := r.findMember(r.id); acknowledges && self != nil {
+		self.matchIndex = m.GetIndex()
+	}
+	r.needsReady = true
+	_ = r.raft.Step(m)
+	if !isAppendResponse {
+		r.refreshRole()
+	}
+}

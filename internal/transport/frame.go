@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+const (
+	protocolMagic   = 0x50474f4c454e4f // "ONELOGP"
+	protocolVersion = 1
+	// helloSize is the magic, the version and helloFieldCount fields.
+	helloFieldCount = 11
+	helloSize       = 8 * (2 + helloFieldCount)
+
+	// A frame is a body length (4 bytes), a CRC32C of the rest (4), flags (1),
+	// wall time (8), the durable log offset (8), and messages.
+	frameHeaderSize = 25
+	// maxQueueBytes bounds the messages that wait for one connection.
+	maxQueueBytes = 48 << 20
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	// errIncompatible marks a peer that needs an operator's attention.
+	errIncompatible = errors.New("incompatible peer")
+)
+
+// Flags describe the sender of a frame.
+type Flags uint8
+
+const (
+	// FlagUnfit means that the node should not lead: it is stopping, or its log is stalled.
+	FlagUnfit Flags = 1 << iota
+	// FlagReady means that all the node's replicas have caught up.
+	FlagReady
+	// flagRequired means that the sender needs the connection.
+	flagRequired
+)
+
+// hello is the first message in each direction of a connection.
+type hello struct {
+	clusterID, fromNodeID, toNodeID, storeID uint64
+	position                                 logstore.Position
+	// seen is the recipient's latest position that the sender knows.
+	seen sighting
+}
+
+// sighting is a durable log position of a peer's store.
+type sighting struct {
+	storeID  uint64
+	position logstore.Position
+}
+
+func (h *hello) listFields() [helloFieldCount]*uint64 {
+	return [...]*uint64{
+		&h.clusterID, &h.fromNodeID, &h.toNodeID, &h.storeID,
+		&h.position.BootNumber, &h.position.BootID, &h.position.Offset,
+		&h.seen.storeID, &h.seen.position.BootNumber, &h.seen.position.BootID, &h.seen.position.Offset,
+	}
+}
+
+func writeHello(writer io.Writer, h hello) error {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, helloSize), protocolMagic)
+	data = binary.LittleEndian.AppendUint64(data, protocolVersion)
+	for _, field := range h.listFields() {
+		data = binary.LittleEndian.AppendUint64(data, *field)
+	}
+	_, err := writer.Write(data)
+	return err
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var data [helloSize]byte
+	if _, err := io.ReadFull(reader, data[:]); err != nil {
+		return hello{}, err
+	}
+	decoder := wire.NewDecoder(data[:])
+	if decoder.ReadUint64() != protocolMagic {
+		return hello{}, fmt.Errorf("%w: it does not speak the OneLog peer protocol", errIncompatible)
+	}
+	if version := decoder.ReadUint64(); version != protocolVersion {
+		return hello{}, fmt.Errorf("%w: peer protocol version %d, this release supports %d", errIncompatible, version, protocolVersion)
+	}
+	var h hello
+	for _, field := range h.listFields() {
+		*field = decoder.ReadUint64()
+	}
+	return h, nil
+}
+
+type frameHeader struct {
+	flags     Flags
+	wallTime  int64
+	logOffset uint64
+}
+
+// sealFrame fills the first frameHeaderSize bytes of frame.
+func sealFrame(frame []byte, header frameHeader) {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	frame[8] = byte(header.flags)
+	binary.LittleEndian.PutUint64(frame[9:], uint64(header.wallTime))
+	binary.LittleEndian.PutUint64(frame[17:], header.logOffset)
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[8:], castagnoli))
+}
+
+// readFrame returns the messages in a new buffer. scratch receives the header.
+func readFrame(reader io.Reader, scratch *[frameHeaderSize]byte) (frameHeader, []byte, error) {
+	if _, err := io.ReadFull(reader, scratch[:]); err != nil {
+		return frameHeader{}, nil, err
+	}
+	size := binary.LittleEndian.Uint32(scratch[:])
+	if size > maxQueueBytes {
+		return frameHeader{}, nil, fmt.Errorf("%w: frame of %d bytes, the limit is %d", errIncompatible, size, maxQueueBytes)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return frameHeader{}, nil, err
+	}
+	checksum := crc32.Update(crc32.Checksum(scratch[8:], castagnoli), castagnoli, body)
+	if expected := binary.LittleEndian.Uint32(scratch[4:]); checksum != expected {
+		return frameHeader{}, nil, fmt.Errorf("%w: frame checksum %08x, expected %08x", errIncompatible, checksum, expected)
+	}
+	return frameHeader{
+		flags:     Flags(scratch[8]),
+		wallTime:  int64(binary.LittleEndian.Uint64(scratch[9:])),
+		logOffset: binary.LittleEndian.Uint64(scratch[17:]),
+	}, body, nil
+}

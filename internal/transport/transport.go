@@ -1,0 +1,237 @@
+// Package transport connects nodes. One connection per node pair carries the
+// messages of all their shards in checksummed frames, and doubles as the
+// liveness signal, so an idle shard costs nothing.
+//
+// Every frame names the sender's durable log position. A node persists the
+// latest one of each peer and presents it at the next handshake, which is how
+// a node learns that its disk is old.
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+const (
+	// TickInterval is the time between heartbeats.
+	TickInterval = 100 * time.Millisecond
+	// RequirementDuration is how long Peer.Require lasts.
+	RequirementDuration = 20 * time.Second
+
+	// Silence is counted in this node's own ticks, so a node that was paused
+	// does not blame its peers.
+	timeoutTicks     = 4
+	redialTicks      = 3
+	persistTicks     = 3
+	clockWindowTicks = 20
+)
+
+// PositionLog is the part of the log store that detects old disks.
+type PositionLog interface {
+	GetPosition() logstore.Position
+	ContainsPosition(logstore.Position) bool
+	GetNodeState() []byte
+	SetNodeState(state []byte)
+}
+
+// Config configures a Transport. The callbacks must not block.
+type Config struct {
+	Network            network.Network
+	Clock              clock.Clock
+	Logger             *slog.Logger
+	Log                PositionLog
+	ClusterID, StoreID uint64
+	NodeID             uint32
+
+	// ResolveAddress returns a node's peer address, or "" if the node is unknown.
+	ResolveAddress func(nodeID uint32) string
+	// OnMessages receives the messages of one frame, and owns the buffer.
+	OnMessages func(peer *Peer, messages []byte)
+	// OnPeerChange reports a new connection (up) or the loss of one. A restart
+	// of the peer always reports a loss first.
+	OnPeerChange func(peer *Peer, up bool)
+	OnOldDisk    func(error)
+	// OnTick runs before the heartbeats of each tick, and returns their flags.
+	OnTick func() Flags
+}
+
+// Transport is a node's set of peer connections.
+type Transport struct {
+	config    Config
+	startTime time.Time
+	ctx       context.Context
+	group     sync.WaitGroup
+
+	tickCount                     atomic.Int64
+	flags                         atomic.Uint32
+	sentFrameCount, sentByteCount atomic.Uint64
+	dialWake                      chan struct{}
+	warnings                      rate.Sometimes
+	persistedSightings            []byte
+
+	mutex sync.Mutex
+	// peers is ordered by node ID, and replaced rather than modified.
+	peers []*Peer
+}
+
+// New returns a transport that dials nothing until Start, and ends with ctx.
+func New(ctx context.Context, config Config) (*Transport, error) {
+	t := &Transport{
+		ctx: ctx, config: config, startTime: time.Now(), dialWake: make(chan struct{}, 1),
+		warnings: rate.Sometimes{Interval: 10 * time.Second}, persistedSightings: config.Log.GetNodeState(),
+	}
+	decoder := wire.NewDecoder(t.persistedSightings)
+	for decoder.Len() > 0 {
+		peer := t.GetPeer(uint32(decoder.ReadUvarint()))
+		peer.seen = sighting{storeID: decoder.ReadUint64(), position: logstore.Position{
+			BootNumber: decoder.ReadUvarint(), BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint(),
+		}}
+	}
+	if err := decoder.Err(); err != nil {
+		return nil, fmt.Errorf("decode peer positions: %w: %w", err, disk.ErrCorrupt)
+	}
+	return t, nil
+}
+
+// Start begins to dial and send heartbeats. It contacts every peer that may
+// have seen this store before.
+func (t *Transport) Start() {
+	for _, peer := range t.ListPeers() {
+		peer.Require()
+	}
+	t.group.Go(t.runTicker)
+}
+
+// ServeConnection serves an accepted socket until it fails.
+func (t *Transport) ServeConnection(socket net.Conn) {
+	t.logConnectionError(socket.RemoteAddr().String(), t.runConnection(socket, nil))
+}
+
+// Wait runs after the context has ended and ServeConnection has returned. It
+// hands the peers' final positions to the log.
+func (t *Transport) Wait() {
+	t.group.Wait()
+	t.persistSightings()
+}
+
+// HasAttemptedAll reports whether every required peer is verified or was found unreachable.
+func (t *Transport) HasAttemptedAll() bool {
+	return !slices.ContainsFunc(t.ListPeers(), func(peer *Peer) bool { return peer.isRequired() && !peer.attempted.Load() })
+}
+
+// GetPeer returns the peer with a node ID.
+func (t *Transport) GetPeer(nodeID uint32) *Peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, found := slices.BinarySearchFunc(t.peers, nodeID, func(peer *Peer, target uint32) int {
+		return cmp.Compare(peer.nodeID, target)
+	})
+	if !found {
+		peer := &Peer{transport: t, nodeID: nodeID, windowOffset: unknownOffset}
+		peer.clockOffset.Store(unknownOffset)
+		t.peers = slices.Insert(slices.Clone(t.peers), index, peer)
+	}
+	return t.peers[index]
+}
+
+// ListPeers returns all known peers. The caller must not modify the slice.
+func (t *Transport) ListPeers() []*Peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers
+}
+
+// GetElapsedMilli returns the monotonic milliseconds since New.
+func (t *Transport) GetElapsedMilli() int64 { return time.Since(t.startTime).Milliseconds() }
+
+// GetSentCounts returns the frames and bytes sent so far.
+func (t *Transport) GetSentCounts() (frameCount, byteCount uint64) {
+	return t.sentFrameCount.Load(), t.sentByteCount.Load()
+}
+
+func (t *Transport) logConnectionError(address string, err error) {
+	if errors.Is(err, errIncompatible) {
+		t.warnings.Do(func() { t.config.Logger.Error("refused peer connection", "address", address, "error", err) })
+	} else if err != nil {
+		t.config.Logger.Debug("peer connection ended", "address", address, "error", err)
+	}
+}
+
+func (t *Transport) wakeDialer() {
+	select {
+	case t.dialWake <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Transport) runTicker() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.dialWake:
+			for _, peer := range t.ListPeers() {
+				peer.dialIfRequired()
+			}
+		case <-ticker.C:
+			t.handleTick(t.tickCount.Add(1))
+		}
+	}
+}
+
+func (t *Transport) handleTick(tick int64) {
+	t.flags.Store(uint32(t.config.OnTick()))
+	for _, peer := range t.ListPeers() {
+		peer.checkLiveness()
+		if tick%redialTicks == 0 {
+			peer.dialIfRequired()
+		}
+		if tick%clockWindowTicks == 0 {
+			peer.rotateClockWindow()
+		}
+	}
+	if tick%persistTicks == 0 {
+		t.persistSightings()
+	}
+}
+
+func (t *Transport) persistSightings() {
+	var state []byte
+	for _, peer := range t.ListPeers() {
+		peer.mutex.Lock()
+		seen := peer.seen
+		peer.mutex.Unlock()
+		if seen.storeID == 0 {
+			continue
+		}
+		state = binary.AppendUvarint(state, uint64(peer.nodeID))
+		state = binary.LittleEndian.AppendUint64(state, seen.storeID)
+		state = binary.AppendUvarint(state, seen.position.BootNumber)
+		state = binary.LittleEndian.AppendUint64(state, seen.position.BootID)
+		state = binary.AppendUvarint(state, seen.position.Offset)
+	}
+	if !bytes.Equal(state, t.persistedSightings) {
+		t.persistedSightings = state
+		t.config.Log.SetNodeState(state)
+	}
+}

@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// MessageKind is a raftpb.MessageType, or one of the constants below.
+type MessageKind uint8
+
+// The messages that replicas exchange beside those of the Raft library.
+const (
+	// KindConfirm asks a follower to confirm that its term is at most Term.
+	// Index is the number of the confirmation round.
+	KindConfirm MessageKind = 64 + iota
+	// KindConfirmResponse repeats the Term and Index of a KindConfirm.
+	KindConfirmResponse
+	// KindReadIndex asks the leader for its commit index. Index is a sequence number.
+	KindReadIndex
+	// KindReadIndexResponse repeats Index, with a confirmed Commit.
+	KindReadIndexResponse
+	// KindReplicaMissing tells a leader that the node has no replica From.
+	KindReplicaMissing
+)
+
+// envelopeSize covers the length and the shard ID that precede a message.
+const envelopeSize = 8
+
+// Message is a message between two replicas of a shard. The fields are those
+// of raftpb.Message, except that a heartbeat response carries the follower's
+// Commit, and Reject if the follower is throttled.
+type Message struct {
+	Kind                                               MessageKind
+	Reject                                             bool
+	Shard                                              uint32
+	From, To, Term, Index, LogTerm, Commit, RejectHint uint64
+	Context                                            []byte
+	// Entries have the indexes from Index+1 on.
+	Entries []*raftpb.Entry
+}
+
+// AppendMessage appends a message with its envelope.
+func AppendMessage(buffer []byte, m *Message) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(m.Shard)<<32)
+	header := uint8(m.Kind) << 1
+	if m.Reject {
+		header |= 1
+	}
+	buffer = append(buffer, header)
+	for _, field := range [...]uint64{m.From, m.To, m.Term, m.Index, m.LogTerm, m.Commit, m.RejectHint} {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	buffer = AppendBytes(buffer, m.Context)
+	buffer = binary.AppendUvarint(buffer, uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		buffer = AppendEntry(buffer, entry)
+	}
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-envelopeSize))
+	return buffer
+}
+
+// ReadEnvelope returns the shard and the undecoded body of the next message.
+func (d *Decoder) ReadEnvelope() (shard uint32, body []byte) {
+	envelope := d.ReadUint64()
+	return uint32(envelope >> 32), d.ReadRaw(int(uint32(envelope)))
+}
+
+// DecodeMessage overwrites m with a message whose byte fields alias body.
+func DecodeMessage(shard uint32, body []byte, m *Message) error {
+	d := NewDecoder(body)
+	header := d.ReadUint8()
+	m.Kind, m.Reject, m.Shard = MessageKind(header>>1), header&1 != 0, shard
+	m.From, m.To, m.Term, m.Index = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+	m.LogTerm, m.Commit, m.RejectHint = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+	m.Context, m.Entries = d.ReadBytes(), nil
+	if count := d.ReadCount(); count > 0 {
+		m.Entries = make([]*raftpb.Entry, count)
+		for offset := range m.Entries {
+			m.Entries[offset] = d.ReadEntry(m.Index + 1 + uint64(offset))
+		}
+	}
+	return d.Err()
+}
