@@ -15,6 +15,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// The range of the one-way latency of a new Fabric.
+const (
+	DefaultMinLatency = 100 * time.Microsecond
+	DefaultMaxLatency = time.Millisecond
+)
+
 // FrameFaults describes faults of whole Writes, for a protocol that passes
 // only complete frames to Write and tolerates their loss.
 type FrameFaults struct {
@@ -44,13 +50,12 @@ type Fabric struct {
 	changed                chan struct{}       // closed and replaced when reachability changes
 }
 
-// New returns a fabric with a one-way latency of 0.1 to 1 ms. seed determines
-// all latencies and frame faults.
+// New returns a fabric with no hosts. seed determines all latencies and frame faults.
 func New(seed uint64) *Fabric {
 	return &Fabric{
 		seed:         seed,
-		minLatency:   100 * time.Microsecond,
-		maxLatency:   time.Millisecond,
+		minLatency:   DefaultMinLatency,
+		maxLatency:   DefaultMaxLatency,
 		blockedLinks: map[link]bool{},
 		dialCounts:   map[link]int{},
 		processes:    map[string]*Process{},

@@ -1,0 +1,301 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/daemon"
+	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/sim/simnet"
+)
+
+const (
+	clientPort    = "7401"
+	httpPort      = "7402"
+	peerPort      = "7403"
+	dataDirectory = "/data"
+	// restartDelay is the delay of the supervisor that restarts a node after it
+	// has exited on an injected error.
+	restartDelay = 500 * time.Millisecond
+	// stopTimeout bounds a graceful stop.
+	stopTimeout = time.Minute
+	// noShard in simNode.heldShard lets every shard flush.
+	noShard = -1
+)
+
+// simNode is one machine: its disk, wall clock and current process.
+type simNode struct {
+	simulation *simulation
+	id         uint32
+	host       string
+
+	clockOffset atomic.Int64 // a time.Duration
+	heldShard   atomic.Int64
+
+	mutex   sync.Mutex // never held while blocked
+	random  *rand.Rand
+	disk    *simdisk.Disk
+	process *process // nil while the node is down
+	// interceptor sees each disk operation, and may block, fail it or crash the node.
+	interceptor func(simdisk.Operation) error
+	isDiskFull  bool
+	exitErrors  []error
+}
+
+// process is one run of daemon.Run.
+type process struct {
+	network *simnet.Process
+	cancel  context.CancelFunc
+	exited  chan struct{}
+	// isCrashed mutes the process, which then runs to its end without effect.
+	isCrashed atomic.Bool
+	// mayFail means that the process has seen an injected disk error.
+	mayFail atomic.Bool
+}
+
+// GetUnixMilli implements clock.Clock.
+func (n *simNode) GetUnixMilli() int64 {
+	return time.Now().Add(time.Duration(n.clockOffset.Load())).UnixMilli()
+}
+
+func (n *simNode) getClientAddress() string { return n.host + ":" + clientPort }
+
+func (n *simNode) getProcess() *process {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.process
+}
+
+func (n *simNode) getDisk() *simdisk.Disk {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.disk
+}
+
+func (n *simNode) setInterceptor(interceptor func(simdisk.Operation) error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.interceptor = interceptor
+}
+
+// startProcess has no effect on a running node.
+func (n *simNode) startProcess() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	s := n.simulation
+	if n.process != nil || s.ctx.Err() != nil {
+		return
+	}
+	s.logEvent("start %s", n.host)
+	ctx, cancel := context.WithCancel(s.ctx)
+	current := &process{network: s.fabric.Start(n.host), cancel: cancel, exited: make(chan struct{})}
+	current.mayFail.Store(n.isDiskFull)
+	n.process = current
+	n.disk.SetHook(func(operation simdisk.Operation) error { return n.interceptOperation(current, operation) })
+	config := n.newConfig(current)
+	s.goroutines.Go(func() {
+		defer close(current.exited)
+		err := daemon.Run(ctx, config)
+		n.handleExit(current, err, ctx.Err() != nil)
+	})
+}
+
+func (n *simNode) newConfig(current *process) daemon.Config {
+	options := n.simulation.options
+	logger := n.simulation.log.newLogger(n.host, &current.isCrashed)
+	return daemon.Config{
+		ClientListenAddress: n.getClientAddress(),
+		HTTPListenAddress:   n.host + ":" + httpPort,
+		Cluster:             cluster.Config{ReplacementDelay: options.replacementDelay, ScrubInterval: options.scrubInterval},
+		Node: node.Config{
+			FS: n.disk.Mount(), Network: current.network, Clock: n, Logger: logger,
+			DataDirectory: dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
+			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
+			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
+			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount,
+			HoldFlush: func(shard uint32) bool { return n.heldShard.Load() == int64(shard) && !current.isCrashed.Load() },
+		},
+	}
+}
+
+// interceptOperation injects faults, and gives syncs a duration, so that a
+// crash can happen between a write and its sync.
+func (n *simNode) interceptOperation(current *process, operation simdisk.Operation) error {
+	n.mutex.Lock()
+	interceptor, latency := n.interceptor, 200*time.Microsecond+time.Duration(n.random.Int64N(int64(2*time.Millisecond)))
+	n.mutex.Unlock()
+	if operation.Kind == simdisk.KindSync && canBlock(operation) {
+		time.Sleep(latency)
+	}
+	if interceptor == nil || current.isCrashed.Load() {
+		return nil
+	}
+	err := interceptor(operation)
+	if err != nil {
+		n.simulation.logEvent("%s: %s %s fails with %v", n.host, operation.Kind, operation.Path, err)
+		current.mayFail.Store(true)
+	}
+	return err
+}
+
+func isLogFile(path string) bool   { return strings.HasPrefix(path, dataDirectory+"/log/") }
+func isTableFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/tables") }
+
+// canBlock excludes the operations during which other goroutines of Pebble spin
+// or wait for a mutex: a sleep in them would stop simulated time.
+func canBlock(operation simdisk.Operation) bool {
+	if isTableFile(operation.Path) {
+		return operation.Kind == simdisk.KindSync && strings.HasSuffix(operation.Path, ".sst")
+	}
+	return operation.Kind == simdisk.KindSync || operation.Kind == simdisk.KindWrite
+}
+
+// handleExit acts as the node's supervisor.
+func (n *simNode) handleExit(current *process, err error, isRequested bool) {
+	s := n.simulation
+	if current.isCrashed.Load() || s.ctx.Err() != nil {
+		return
+	}
+	s.logEvent("%s exited with error %v", n.host, err)
+	if !current.mayFail.Load() && (err != nil || !isRequested) {
+		s.reportViolation("%s exited with error %v, and no disk error was injected", n.host, err)
+	}
+	n.mutex.Lock()
+	if err != nil {
+		n.exitErrors = append(n.exitErrors, err)
+	}
+	if n.process == current {
+		n.detachProcess(simdisk.ProcessCrash)
+	}
+	n.mutex.Unlock()
+	if !isRequested && cluster.Sleep(s.ctx, restartDelay) == nil {
+		n.startProcess()
+	}
+}
+
+// crashProcess kills the process, if there is one, and applies mode to the disk.
+func (n *simNode) crashProcess(mode simdisk.CrashMode) {
+	n.simulation.logEvent("%v on %s", mode, n.host)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.detachProcess(mode)
+}
+
+// detachProcess requires the mutex. Goroutines cannot be killed, so the process
+// first loses the network, and then shuts down on a copy of the disk that
+// nothing reads again.
+func (n *simNode) detachProcess(mode simdisk.CrashMode) {
+	if current := n.process; current != nil {
+		current.isCrashed.Store(true)
+		if mode == simdisk.ProcessCrash {
+			current.network.Kill()
+		} else {
+			current.network.PowerOff()
+		}
+		abandoned := n.disk
+		n.disk, n.process = abandoned.Clone(), nil
+		abandoned.SetHook(nil)
+		abandoned.SetCapacity(simdisk.DefaultCapacity)
+		current.cancel()
+	}
+	n.disk.Crash(mode)
+}
+
+// stopProcess stops the node as SIGTERM does, and waits for its exit.
+func (n *simNode) stopProcess() {
+	current := n.getProcess()
+	if current == nil {
+		return
+	}
+	n.simulation.logEvent("stop %s", n.host)
+	current.cancel()
+	select {
+	case <-current.exited:
+	case <-time.After(stopTimeout):
+		n.simulation.reportViolation("%s is running %v after a graceful stop", n.host, stopTimeout)
+	}
+}
+
+// replaceDisk cuts the power and swaps the disk. The node stays down.
+func (n *simNode) replaceDisk(replacement *simdisk.Disk) {
+	n.simulation.logEvent("replace the disk of %s", n.host)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.detachProcess(simdisk.PowerLoss)
+	n.disk = replacement
+	n.disk.Crash(simdisk.PowerLoss)
+	n.disk.SetCapacity(simdisk.DefaultCapacity)
+}
+
+// fillDisk leaves freeBytes of space until restoreDiskSpace.
+func (n *simNode) fillDisk(freeBytes int64) {
+	n.simulation.logEvent("leave %d bytes free on %s", freeBytes, n.host)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isDiskFull = true
+	if n.process != nil {
+		n.process.mayFail.Store(true)
+	}
+	n.disk.SetCapacity(n.disk.GetUsedBytes() + freeBytes)
+}
+
+func (n *simNode) restoreDiskSpace() {
+	n.simulation.logEvent("restore the disk space of %s", n.host)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isDiskFull = false
+	n.disk.SetCapacity(simdisk.DefaultCapacity)
+}
+
+// stallDisk blocks writes and syncs for duration, and returns at once.
+func (n *simNode) stallDisk(duration time.Duration) {
+	n.simulation.logEvent("stall the disk of %s for %v", n.host, duration)
+	endTime := time.Now().Add(duration)
+	n.setInterceptor(func(operation simdisk.Operation) error {
+		if canBlock(operation) {
+			time.Sleep(time.Until(endTime))
+		}
+		return nil
+	})
+}
+
+// interceptNth runs action in place of the hook at the operationNumber-th
+// operation, from 1, that matches. The result is closed after action.
+func (n *simNode) interceptNth(operationNumber int, matches func(simdisk.Operation) bool, action func(simdisk.Operation) error) <-chan struct{} {
+	var count atomic.Int64
+	triggered := make(chan struct{})
+	n.setInterceptor(func(operation simdisk.Operation) error {
+		if !matches(operation) || count.Add(1) != int64(operationNumber) {
+			return nil
+		}
+		defer close(triggered)
+		return action(operation)
+	})
+	return triggered
+}
+
+// crashAtOperation crashes the node before the operationNumber-th mutation of a matching path.
+func (n *simNode) crashAtOperation(operationNumber int, matchesPath func(string) bool, mode simdisk.CrashMode) <-chan struct{} {
+	return n.interceptNth(operationNumber,
+		func(operation simdisk.Operation) bool {
+			return operation.Kind.IsMutation() && matchesPath(operation.Path)
+		},
+		func(operation simdisk.Operation) error {
+			n.simulation.logEvent("crash point of %s: %s %s", n.host, operation.Kind, operation.Path)
+			n.crashProcess(mode)
+			return nil
+		})
+}
+
+func (n *simNode) getExitErrors() string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return fmt.Sprint(n.exitErrors)
+}

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/sim/simdisk"
+)
+
+const (
+	quickSeedCount = 8
+	// faultDuration is the simulated time after which no new round of faults starts.
+	faultDuration = 15 * time.Second
+)
+
+// coverageCounters name the mechanisms that the quick set must exercise.
+var coverageCounters = []string{
+	flushCounter, snapshotCounter, "log_truncated_segments", "log_moved_bytes", "compaction_bytes",
+	"elections", "leadership_transfers", "membership_changes", "replicas_erased",
+}
+
+func drawOptions(seed uint64, random *rand.Rand) options {
+	options := newOptions()
+	shape := pickOne(random, [2]int{3, 3}, [2]int{4, 3}, [2]int{5, 5}, [2]int{5, 5}, [2]int{5, 5}, [2]int{6, 5})
+	options.seed, options.nodeCount, options.replicaCount = seed, shape[0], shape[1]
+	options.shardCount, options.workerCount = pickOne(random, 1, 2, 3, 6), 1+random.IntN(3)
+	options.memtableBudget = pickOne[int64](random, 16<<10, 64<<10, 1<<20)
+	options.retentionBudget = pickOne[int64](random, 512<<10, 1<<20, 4<<20)
+	options.snapshotRate = pickOne[int64](random, 0, 128<<10)
+	options.replacementDelay = pickOne(random, 2*time.Second, time.Hour)
+	options.scrubInterval = pickOne(random, 5*time.Second, time.Hour)
+	options.workload.MaxValueSize = pickOne(random, 50, 500, 5000)
+	return options
+}
+
+// runFaultSchedule injects rounds of overlapping faults. It does not wait for
+// repairs between rounds. Each seed uses a subset of the faults, which reaches
+// deeper states than all of them at once.
+func (s *simulation) runFaultSchedule(random *rand.Rand) {
+	enabledFaults := random.Perm(len(faults))[:3+random.IntN(len(faults)-2)]
+	rollbackRound, rollbackTarget := 1+random.IntN(12), pickOne(random, s.nodes...)
+	backupRound := random.IntN(rollbackRound)
+	var backup *simdisk.Disk
+	for round, endTime := 0, time.Now().Add(faultDuration); time.Now().Before(endTime) && !s.t.Failed(); round++ {
+		time.Sleep(drawDuration(random, 1500*time.Millisecond))
+		_ = s.checkHealth() // A success releases the monitor's reservations.
+		if round == backupRound {
+			backup = rollbackTarget.getDisk().Clone()
+		}
+		if round == rollbackRound && s.monitor.reserveDamage(rollbackTarget) {
+			s.rollBackDisk(rollbackTarget, backup)
+		}
+		var injections sync.WaitGroup
+		for _, index := range random.Perm(len(enabledFaults))[:1+random.IntN(3)] {
+			current, delay := faults[enabledFaults[index]], drawDuration(random, time.Second)
+			next := &injection{
+				simulation: s, random: rand.New(rand.NewPCG(random.Uint64(), 0)), target: pickOne(random, s.nodes...),
+				duration: 10*time.Millisecond + drawDuration(random, pickOne(random, 300*time.Millisecond, 2*time.Second, 4*time.Second)),
+			}
+			injections.Go(func() {
+				time.Sleep(delay)
+				if leader := s.monitor.findLatestLeader(next.drawShard()); next.random.IntN(2) == 0 && leader != nil {
+					next.target = leader
+				}
+				s.logEvent("FAULT %s: target %s, duration %v", current.name, next.target.host, next.duration)
+				current.inject(next)
+			})
+		}
+		injections.Wait()
+	}
+}
+
+// rollBackDisk restarts machine on an old disk. No other fault overlaps it,
+// because only a reachable node that saw the later state can detect a rollback.
+func (s *simulation) rollBackDisk(machine *simNode, backup *simdisk.Disk) {
+	s.logEvent("FAULT old disk: target %s", machine.host)
+	s.healAll()
+	time.Sleep(2 * time.Second)
+	machine.replaceDisk(backup)
+	machine.startProcess()
+	time.Sleep(time.Second)
+}
+
+func runSeed(t *testing.T, seed uint64) result {
+	random := rand.New(rand.NewPCG(seed, 0))
+	outcome := runSimulation(t, drawOptions(seed, random), func(s *simulation) { s.runFaultSchedule(random) })
+	require.Positive(t, outcome.report.AcknowledgedWriteCount)
+	return outcome
+}
+
+func TestSimulation_KeepsPromisesUnderRandomFaults(t *testing.T) {
+	if *seedFlag != 0 {
+		outcome := runSeed(t, *seedFlag)
+		// run-seeds.sh adds up these lines.
+		outcome.counters["checked_operation_count"] = uint64(outcome.report.OperationCount)
+		outcome.counters["checked_unknown_write_count"] = uint64(outcome.report.UnknownWriteCount)
+		for name, value := range outcome.counters {
+			fmt.Println("counter", name, value)
+		}
+		return
+	}
+	t.Parallel()
+	var mutex sync.Mutex
+	totals := map[string]uint64{}
+	t.Cleanup(func() {
+		for _, name := range coverageCounters {
+			require.Positive(t, totals[name], "the quick set never incremented counter %s", name)
+		}
+	})
+	for seed := range uint64(quickSeedCount) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			counters := runSeed(t, seed+1).counters
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, value := range counters {
+				totals[name] += value
+			}
+		})
+	}
+}
