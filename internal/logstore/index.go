@@ -24,6 +24,9 @@ type segment struct {
 	// footer is set while the segment is full.
 	footer    *footer
 	isDropped bool
+	// A placeholder exists only during recovery. It stands for all of one shard's
+	// sealed segments, and sequence is the newest of them.
+	isPlaceholder bool
 	// movedShards are the shards in the moved file. Without that file it is nil.
 	movedShards []uint32
 	movedSize   int64
@@ -80,7 +83,7 @@ func (x *logIndex) applyRecord(r *record, frame []byte, active *segment) error {
 		if shard == nil {
 			return fmt.Errorf("append to shard %d, which has no log", r.shard)
 		}
-		if shard.HardState.Commit = r.state.Commit; r.kind == kindAppendWithVote {
+		if shard.HardState.Commit = r.state.Commit; r.kind != kindAppend {
 			shard.HardState = r.state
 		}
 		if r.entryCount > 0 {
@@ -129,12 +132,11 @@ func appendShardCheckpoint(buffer []byte, id uint32, s *shardState) []byte {
 	return buffer
 }
 
-// loadCheckpoint restores everything but the segments and extents. It returns
-// the segment of each shard's last extent, or 0.
-func (x *logIndex) loadCheckpoint(checkpoint []byte) (map[uint32]uint64, error) {
+// loadCheckpoint restores everything but the segments. Each shard's entries get
+// one placeholder extent.
+func (x *logIndex) loadCheckpoint(checkpoint []byte) error {
 	decoder := wire.NewDecoder(checkpoint)
 	x.frameNumber, x.shardFrameNumber, x.nodeState = decoder.ReadUvarint(), decoder.ReadUvarint(), bytes.Clone(decoder.ReadBytes())
-	lastSequences := map[uint32]uint64{}
 	for decoder.Len() > 0 {
 		id := readUint32(&decoder)
 		log := ShardLog{
@@ -142,7 +144,7 @@ func (x *logIndex) loadCheckpoint(checkpoint []byte) (map[uint32]uint64, error) 
 			HardState:      HardState{Term: decoder.ReadUvarint(), Vote: decoder.ReadUvarint(), Commit: decoder.ReadUvarint()},
 			TruncatedIndex: decoder.ReadUvarint(), TruncatedTerm: decoder.ReadUvarint(), LastIndex: decoder.ReadUvarint(),
 		}
-		lastSequences[id] = decoder.ReadUvarint()
+		lastSequence := decoder.ReadUvarint()
 		for range decoder.ReadCount() {
 			log.Terms = append(log.Terms, TermRun{FirstIndex: log.TruncatedIndex + decoder.ReadUvarint(), Term: decoder.ReadUvarint()})
 		}
@@ -150,11 +152,14 @@ func (x *logIndex) loadCheckpoint(checkpoint []byte) (map[uint32]uint64, error) 
 			decoder.Fail()
 		}
 		x.shards[id] = &shardState{ShardLog: log}
+		if log.LastIndex > log.TruncatedIndex {
+			x.shards[id].extents = []extent{{segment: &segment{sequence: lastSequence, isPlaceholder: true}, firstIndex: log.TruncatedIndex + 1}}
+		}
 	}
 	if err := decoder.Err(); err != nil {
-		return nil, fmt.Errorf("decode checkpoint: %w: %w", err, disk.ErrCorrupt)
+		return fmt.Errorf("decode checkpoint: %w: %w", err, disk.ErrCorrupt)
 	}
-	return lastSequences, nil
+	return nil
 }
 
 func (x *logIndex) copyShardLogs() map[uint32]ShardLog {

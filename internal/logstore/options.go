@@ -29,13 +29,13 @@ type Options struct {
 	Directory string
 	// Create creates the log if it is missing. Otherwise that is disk.ErrCorrupt.
 	Create bool
-	// SegmentSize is lowered to a quarter of ReplayBudget, because the age of an
+	// SegmentSize is lowered to an eighth of ReplayBudget, because the age of an
 	// entry is known only to a segment. A large record extends its segment.
 	SegmentSize int64
-	// ReplayBudget is the number of log bytes within which shards should flush.
+	// ReplayBudget is the age, in log bytes, at which unflushed entries are moved aside.
 	ReplayBudget int64
-	// RetentionBudget is the number of log bytes kept for lagging followers. It
-	// is raised to ReplayBudget.
+	// RetentionBudget is the size of the log, whose flushed entries serve lagging
+	// followers. The log keeps ReplayBudget bytes of full segments in any case.
 	RetentionBudget int64
 	// BufferedWrites writes through the page cache instead of with O_DIRECT;
 	// every batch is still synced. It lets ReadEntries find recent entries in
@@ -59,8 +59,8 @@ func (o *Options) applyDefaults() error {
 			o.SegmentSize, o.ReplayBudget, o.RetentionBudget, maxSegmentSize)
 	}
 	o.ReplayBudget = cmp.Or(o.ReplayBudget, DefaultReplayBudget)
-	o.RetentionBudget = max(cmp.Or(o.RetentionBudget, DefaultRetentionBudget), o.ReplayBudget)
-	o.SegmentSize = alignToBlock(max(minSegmentSize, min(cmp.Or(o.SegmentSize, DefaultSegmentSize), o.ReplayBudget/4)))
+	o.RetentionBudget = cmp.Or(o.RetentionBudget, DefaultRetentionBudget)
+	o.SegmentSize = alignToBlock(max(minSegmentSize, min(cmp.Or(o.SegmentSize, DefaultSegmentSize), o.ReplayBudget/8)))
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -14,13 +14,15 @@ const (
 	// kindAppend leaves the term and vote of the hard state unchanged.
 	kindAppend recordKind = iota
 	kindAppendWithVote
+	// kindOverwrite is an append with a vote that replaces entries.
+	kindOverwrite
 	kindReset
 	kindRemove
 	kindNodeState
 
 	recordKindBits = 3
 	// maxRecordHeaderSize bounds the size of a record without its body.
-	maxRecordHeaderSize = 1 + binary.MaxVarintLen32 + 6*binary.MaxVarintLen64
+	maxRecordHeaderSize = 2*binary.MaxVarintLen32 + 6*binary.MaxVarintLen64
 	// typicalRecordHeaderSize is what a record adds to the pending bytes.
 	typicalRecordHeaderSize = 8
 )
@@ -38,6 +40,9 @@ type record struct {
 	index, entryCount uint64
 	// replicaID and term belong to a reset.
 	replicaID, term uint64
+	// previousSequence belongs to an overwrite. It is the segment that holds
+	// entry index-1, or 0 if that entry is truncated.
+	previousSequence uint64
 	// ticket is set on the last record of a submission, and is not stored.
 	ticket uint64
 }
@@ -58,6 +63,9 @@ func appendRecord(frame []byte, r *record, body []byte) []byte {
 		if r.kind != kindAppend {
 			frame = appendUvarints(frame, r.state.Term, r.state.Vote)
 		}
+		if r.kind == kindOverwrite {
+			frame = binary.AppendUvarint(frame, r.previousSequence)
+		}
 		if r.kind == kindReset {
 			frame = appendUvarints(frame, r.replicaID, r.term)
 		}
@@ -73,7 +81,7 @@ func decodeRecords(records []record, frame []byte) ([]record, error) {
 	for decoder.Len() > 0 {
 		tag := decoder.ReadUvarint()
 		r := record{kind: recordKind(tag & (1<<recordKindBits - 1)), entryCount: tag >> recordKindBits}
-		if r.kind > kindNodeState || (r.kind > kindAppendWithVote && r.entryCount > 0) || r.entryCount > uint64(decoder.Len()) {
+		if r.kind > kindNodeState || (r.kind > kindOverwrite && r.entryCount > 0) || r.entryCount > uint64(decoder.Len()) {
 			return nil, wire.ErrMalformed
 		}
 		switch r.kind {
@@ -102,6 +110,9 @@ func (r *record) readShardFields(decoder *wire.Decoder) {
 	r.state.Commit = r.index - (zigzag>>1 ^ -(zigzag & 1))
 	if r.kind != kindAppend {
 		r.state.Term, r.state.Vote = decoder.ReadUvarint(), decoder.ReadUvarint()
+	}
+	if r.kind == kindOverwrite {
+		r.previousSequence = decoder.ReadUvarint()
 	}
 	if r.kind == kindReset {
 		r.replicaID, r.term = decoder.ReadUvarint(), decoder.ReadUvarint()

@@ -37,17 +37,14 @@ func recoverLog(d directory) (*recovery, error) {
 			r.obsoletePaths = append(r.obsoletePaths, d.getPath(sequence, segmentSuffix))
 		}
 	}
-	if err := r.loadFooters(files.moved); err != nil {
+	if err := r.loadNewestCheckpoint(); err != nil {
 		return nil, err
 	}
 	if err := r.scanUnsealedSegments(); err != nil {
 		return nil, err
 	}
-	for _, shard := range r.shards {
-		if len(shard.extents) > 0 && shard.extents[0].segment.isDropped && !shard.extents[0].isMoved() {
-			shard.truncateThrough(0)
-		}
-		shard.flushedIndex = shard.TruncatedIndex
+	if err := r.loadSealedExtents(files.moved); err != nil {
+		return nil, err
 	}
 	return r, nil
 }
@@ -56,96 +53,16 @@ func (r *recovery) newSegment(sequence uint64) *segment {
 	return &segment{sequence: sequence, salt: r.control.getSalt(sequence), isDropped: sequence < r.control.firstSequence}
 }
 
-// loadFooters restores the newest checkpoint, and then each shard's extents by
-// following previousSequence from newest to oldest. An extent that was
-// overwritten or reset is in no chain.
-func (r *recovery) loadFooters(moved []uint64) error {
-	droppedCount, _ := slices.BinarySearch(moved, r.control.firstSequence)
-	if uint64(droppedCount) < r.control.movedFileCount {
-		return fmt.Errorf("%d moved files in %s, expected %d: %w", droppedCount, r.directory.path, r.control.movedFileCount, disk.ErrCorrupt)
+func (r *recovery) loadNewestCheckpoint() error {
+	sequence := r.control.sealedSequence
+	if sequence == 0 {
+		return nil
 	}
-	sealedCount, _ := slices.BinarySearch(moved, r.control.sealedSequence+1)
-	for _, sequence := range moved[sealedCount:] {
-		r.obsoletePaths = append(r.obsoletePaths, r.directory.getPath(sequence, movedSuffix))
-	}
-	var cursors map[uint32]uint64
-	var sealed []*segment
-	for sequence := r.control.sealedSequence; sequence >= r.control.firstSequence; sequence-- {
-		s := r.newSegment(sequence)
-		f, size, err := readFooter(r.directory, r.directory.getPath(sequence, segmentSuffix), s.salt)
-		if err == nil && cursors == nil {
-			cursors, err = r.loadCheckpoint(f.checkpoint)
-		}
-		if err != nil {
-			return err
-		}
-		s.size, s.dataSize, sealed = size, f.dataSize, append(sealed, s)
-		for _, e := range f.extents {
-			r.linkExtent(cursors, e, extent{segment: s, firstIndex: e.firstIndex, table: e.table})
-		}
-		if _, found := slices.BinarySearch(moved, sequence); found {
-			if err := r.loadMovedFile(cursors, s); err != nil {
-				return err
-			}
-		}
-	}
-	for _, sequence := range slices.Backward(moved[:droppedCount]) {
-		if err := r.loadMovedFile(cursors, r.newSegment(sequence)); err != nil {
-			return err
-		}
-	}
-	for _, s := range slices.Backward(sealed) {
-		r.addSegment(s)
-	}
-	return r.finishChains(cursors)
-}
-
-// linkExtent adds an extent if it is next in its shard's chain. Until
-// finishChains, extents are in descending order.
-func (r *recovery) linkExtent(cursors map[uint32]uint64, stored footerExtent, e extent) {
-	if shard := r.shards[stored.shard]; cursors[stored.shard] == e.segment.sequence && e.firstIndex > shard.TruncatedIndex {
-		shard.extents, cursors[stored.shard] = append(shard.extents, e), stored.previousSequence
-	}
-}
-
-func (r *recovery) loadMovedFile(cursors map[uint32]uint64, s *segment) error {
-	f, size, err := readFooter(r.directory, r.directory.getPath(s.sequence, movedSuffix), s.salt)
+	f, _, err := readFooter(r.directory, r.directory.getPath(sequence, segmentSuffix), r.control.getSalt(sequence))
 	if err != nil {
 		return err
 	}
-	s.movedSize, r.movedSegments = size, append(r.movedSegments, s)
-	for _, e := range f.extents {
-		s.movedShards = append(s.movedShards, e.shard)
-		if s.isDropped {
-			r.linkExtent(cursors, e, extent{segment: s, firstIndex: e.firstIndex})
-		}
-		if shard := r.shards[e.shard]; shard != nil && len(shard.extents) > 0 {
-			if oldest := &shard.extents[len(shard.extents)-1]; oldest.segment == s {
-				oldest.movedTable = e.table
-			}
-		}
-	}
-	return nil
-}
-
-// finishChains puts the extents in ascending order. Entries that were dropped
-// after the checkpoint get a placeholder extent until the scan has ended,
-// because later frames may have overwritten some of them before the drop.
-func (r *recovery) finishChains(cursors map[uint32]uint64) error {
-	for id, shard := range r.shards {
-		firstIndex := shard.LastIndex + 1
-		if len(shard.extents) > 0 {
-			firstIndex = shard.extents[len(shard.extents)-1].firstIndex
-		}
-		if firstIndex > shard.TruncatedIndex+1 {
-			if cursors[id] == 0 || cursors[id] >= r.control.firstSequence {
-				return fmt.Errorf("shard %d: entry %d is missing from segment %d: %w", id, firstIndex-1, cursors[id], disk.ErrCorrupt)
-			}
-			shard.extents = append(shard.extents, extent{segment: r.newSegment(cursors[id]), firstIndex: shard.TruncatedIndex + 1})
-		}
-		slices.Reverse(shard.extents)
-	}
-	return nil
+	return r.loadCheckpoint(f.checkpoint)
 }
 
 func (r *recovery) scanUnsealedSegments() error {

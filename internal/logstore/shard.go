@@ -98,7 +98,7 @@ func (s *shardState) appendEntries(r *record, frame []byte, active *segment, fra
 		return fmt.Errorf("append to shard %d: entry index %d, expected %d to %d", r.shard, r.index, s.TruncatedIndex+1, s.LastIndex+1)
 	}
 	if r.index <= s.LastIndex {
-		s.discardFrom(r.index)
+		s.discardFrom(r.index, r.previousSequence)
 	}
 	if count := len(s.extents); count == 0 || s.extents[count-1].segment != active {
 		s.extents = append(s.extents, extent{segment: active, firstIndex: r.index})
@@ -116,13 +116,16 @@ func (s *shardState) appendEntries(r *record, frame []byte, active *segment, fra
 	return nil
 }
 
-// discardFrom removes the entries from index on.
-func (s *shardState) discardFrom(index uint64) {
+// discardFrom removes the entries from index on. previousSequence holds entry index-1.
+func (s *shardState) discardFrom(index, previousSequence uint64) {
 	s.Terms = s.Terms[:s.countTermsBefore(index)]
 	s.extents = slices.Delete(s.extents, s.countExtentsBefore(index), len(s.extents))
 	if count := len(s.extents); count > 0 {
 		last := &s.extents[count-1]
 		last.locations = slices.Clip(last.locations[:countLocationsBefore(last.locations, index)])
+		if last.segment.isPlaceholder {
+			last.segment.sequence = previousSequence
+		}
 	}
 }
 

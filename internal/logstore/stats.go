@@ -26,16 +26,13 @@ func (s *Store) GetStats() Stats {
 	defer s.mutex.Unlock()
 	stats := s.counters
 	stats.PinningShards = s.index.findShardsOlderThan(s.options.ReplayBudget)
-	stats.SizeBytes = s.spareBytes
+	stats.ReplayBytes = s.index.getMovedSize()
+	stats.SizeBytes = s.spareBytes + stats.ReplayBytes
 	for _, retained := range s.index.segments {
 		stats.SizeBytes += retained.size
 	}
 	if pinned := s.index.findPinnedSegment(); pinned != nil {
-		stats.ReplayBytes = s.index.getAge(pinned)
-	}
-	for _, moved := range s.index.movedSegments {
-		stats.SizeBytes += moved.movedSize
-		stats.ReplayBytes += moved.movedSize
+		stats.ReplayBytes += s.index.getAge(pinned)
 	}
 	return stats
 }
@@ -65,6 +62,13 @@ func (x *logIndex) findShardsOlderThan(age int64) []uint32 {
 	}
 	slices.SortFunc(ids, func(a, b uint32) int { return cmp.Or(cmp.Compare(sequences[a], sequences[b]), cmp.Compare(a, b)) })
 	return ids
+}
+
+func (x *logIndex) getMovedSize() (size int64) {
+	for _, moved := range x.movedSegments {
+		size += moved.movedSize
+	}
+	return size
 }
 
 func (s *Store) addOverheadBytes(size int64) {

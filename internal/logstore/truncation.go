@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// Entries are moved aside at this multiple of the replay budget.
-	moveAgeFactor = 2
 	// Retention gives way to keep 1/freeSpaceDivisor of the disk free, up to
 	// maxFreeSpace: with no room for the engine's flushes, the log would fill up.
 	freeSpaceDivisor = 10
@@ -23,9 +21,11 @@ func (m *maintainer) canDrop(target *segment) bool {
 	return m.store.hasWritten && !m.store.isReplaying && target.sequence < m.control.sealedSequence
 }
 
-// isBeyondRetention reports whether the full segments from target on exceed the retention budget.
-func (s *Store) isBeyondRetention(target *segment) bool {
-	return s.index.getActiveSegment().logOffset-target.logOffset > s.options.RetentionBudget
+// getMinLogOffset returns the logOffset below which segments exceed the retention
+// budget. That also has to cover the active and spare segments and the moved files.
+func (s *Store) getMinLogOffset() int64 {
+	budget := s.options.RetentionBudget - (1+spareSegmentCount)*s.options.SegmentSize - s.index.getMovedSize()
+	return s.index.getActiveSegment().logOffset - max(budget, s.options.ReplayBudget)
 }
 
 // dropSegments removes the flushed segments beyond the retention budget from the
@@ -44,8 +44,8 @@ func (m *maintainer) dropSegments() error {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	pinned := s.index.findPinnedSegment()
-	for oldest := s.index.segments[0]; oldest != pinned && m.canDrop(oldest) && (shortfall > 0 || s.isBeyondRetention(oldest)); oldest = s.index.segments[0] {
+	pinned, minLogOffset := s.index.findPinnedSegment(), s.getMinLogOffset()
+	for oldest := s.index.segments[0]; oldest != pinned && m.canDrop(oldest) && (shortfall > 0 || oldest.logOffset < minLogOffset); oldest = s.index.segments[0] {
 		for _, shard := range s.index.shards {
 			if i, found := shard.findExtentIn(oldest); found && !shard.extents[i].isMoved() {
 				shard.truncateThrough(i)
@@ -87,8 +87,9 @@ func (m *maintainer) releaseMovedFile(moved *segment) {
 }
 
 // moveEntries copies the unflushed extents of the oldest pinned segment to its
-// moved file, if that segment is too old. The file is never copied again. One
-// segment is moved per pass, so that a backlog does not delay the spares.
+// moved file, if that segment would pass the replay budget before the next
+// rollover. The file is never copied again. One segment is moved per pass, so
+// that a backlog does not delay the spares.
 func (m *maintainer) moveEntries() error {
 	s := m.store
 	pinned, f, sources := m.planMove()
@@ -133,8 +134,9 @@ func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSou
 	s := m.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	nextLogOffset := s.index.getActiveSegment().logOffset + s.options.SegmentSize
 	pinned = s.index.findPinnedSegment()
-	if pinned == nil || !m.canDrop(pinned) || (s.index.getAge(pinned)/moveAgeFactor <= s.options.ReplayBudget && !s.isBeyondRetention(pinned)) {
+	if pinned == nil || !m.canDrop(pinned) || nextLogOffset-pinned.logOffset <= s.options.ReplayBudget {
 		return nil, nil, nil
 	}
 	// A moved file lacks a shard only if its flushed index is lower than before a restart.

@@ -140,7 +140,7 @@ func (w *writer) encodeFrame(records []record, bodies []byte) ([]byte, error) {
 }
 
 // advanceTail rejects a record that recovery could not apply, before it reaches
-// the disk. It also omits an unchanged term and vote from the record.
+// the disk. It also selects the kind that an append is stored as.
 func (w *writer) advanceTail(r *record) error {
 	switch r.kind {
 	case kindRemove:
@@ -157,14 +157,26 @@ func (w *writer) advanceTail(r *record) error {
 				return fmt.Errorf("append to shard %d: %d bytes at entry index %d, expected at most %d bytes at index %d to %d",
 					r.shard, r.bodySize, r.index, maxRecordSize, tail.resetIndex+1, tail.lastIndex+1)
 			}
+			if r.index <= tail.lastIndex {
+				r.kind, r.previousSequence = kindOverwrite, w.store.findSequence(r.shard, r.index-1)
+			}
 			tail.lastIndex = r.index + r.entryCount - 1
 		}
-		if tail.term == r.state.Term && tail.vote == r.state.Vote {
+		if r.kind != kindOverwrite && tail.term == r.state.Term && tail.vote == r.state.Vote {
 			r.kind = kindAppend
 		}
 		tail.term, tail.vote = r.state.Term, r.state.Vote
 	}
 	return nil
+}
+
+// findSequence returns the segment that holds a durable entry, or 0.
+func (s *Store) findSequence(shard uint32, index uint64) uint64 {
+	sources, err := s.planRead(shard, index, index+1)
+	if err != nil {
+		return 0
+	}
+	return sources[0].file.sequence
 }
 
 // writeFrame makes a frame durable and indexes it.
