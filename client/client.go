@@ -54,6 +54,9 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		MaxOutstandingBytes: config.MaxOutstandingBytes,
 		OnStaleRouting:      c.requestRefresh,
 	}, routing)
+	if routing.Tentative {
+		c.requestRefresh()
+	}
 	var refreshContext context.Context
 	refreshContext, c.cancel = context.WithCancel(context.Background())
 	c.group.Go(func() { c.refreshRouting(refreshContext) })

@@ -53,7 +53,8 @@ func (c *Client) refreshRouting(ctx context.Context) {
 	}
 }
 
-// fetchRouting returns the first answer of the addresses, tried in random order.
+// fetchRouting tries addresses in random order. It returns the first answer of a
+// ready node, or else that of another.
 func (c *Client) fetchRouting(ctx context.Context, addresses []string) (*onelogv1.Routing, error) {
 	type result struct {
 		routing *onelogv1.Routing
@@ -66,24 +67,36 @@ func (c *Client) fetchRouting(ctx context.Context, addresses []string) (*onelogv
 
 	results, untried := make(chan result, len(addresses)), rand.Perm(len(addresses))
 	var failures []error
-	for len(failures) < len(addresses) {
-		var hedge <-chan time.Time
-		if len(untried) > 0 {
+	var tentative *onelogv1.Routing
+	for answerCount := 0; answerCount < len(addresses); {
+		isLast := len(untried) == 0
+		if !isLast {
 			address := addresses[untried[0]]
-			untried, hedge = untried[1:], time.After(hedgeDelay)
+			untried = untried[1:]
 			group.Go(func() {
 				routing, err := c.fetchNodeRouting(ctx, address)
 				results <- result{routing, err}
 			})
 		}
 		select {
-		case <-hedge:
-		case result := <-results:
-			if result.err == nil {
-				return result.routing, nil
+		case <-time.After(hedgeDelay):
+			if isLast && tentative != nil {
+				return tentative, nil
 			}
-			failures = append(failures, result.err)
+		case result := <-results:
+			answerCount++
+			switch {
+			case result.err != nil:
+				failures = append(failures, result.err)
+			case !result.routing.Tentative:
+				return result.routing, nil
+			case result.routing.Version >= tentative.GetVersion():
+				tentative = result.routing
+			}
 		}
+	}
+	if tentative != nil {
+		return tentative, nil
 	}
 	return nil, errors.Join(failures...)
 }

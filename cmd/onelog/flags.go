@@ -11,10 +11,13 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/settings"
 )
 
 // defaultEndpoints are the first five nodes of the local dev cluster.
@@ -24,6 +27,7 @@ const defaultEndpoints = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407,127.0.0.1
 type clientFlags struct {
 	endpoints []string
 	json      bool
+	tlsFiles  security.Files
 }
 
 // addClientFlags adds the client flags to command and its subcommands.
@@ -36,7 +40,18 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	set := command.PersistentFlags()
 	set.StringSliceVar(&flags.endpoints, "endpoints", strings.Split(endpoints, ","), "client addresses of one or more nodes (also ONELOG_ENDPOINTS)")
 	set.BoolVar(&flags.json, "json", false, "print one JSON document on standard output")
+	addTLSFlags(set, &flags.tlsFiles)
 	return flags
+}
+
+func addTLSFlags(set *pflag.FlagSet, files *security.Files) {
+	addFlag := func(path *string, name, usage string) {
+		variable := settings.GetVariableName(name)
+		set.StringVar(path, name, os.Getenv(variable), usage+" (also "+variable+")")
+	}
+	addFlag(&files.CA, "tls-ca", "PEM `file` with the cluster's CA certificates")
+	addFlag(&files.Certificate, "tls-cert", "PEM `file` with the certificate to present")
+	addFlag(&files.Key, "tls-key", "PEM `file` with the certificate's private key")
 }
 
 func (f *clientFlags) getEndpoints() []string {
@@ -55,7 +70,8 @@ func (f *clientFlags) getDialer() (rpc.Dialer, error) {
 }
 
 func (f *clientFlags) getClientConfig() (client.Config, error) {
-	return client.Config{Endpoints: f.getEndpoints()}, nil
+	tlsConfig, err := f.tlsFiles.LoadClientConfig()
+	return client.Config{Endpoints: f.getEndpoints(), TLS: tlsConfig}, err
 }
 
 // printJSON writes value as one indented JSON document.

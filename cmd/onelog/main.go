@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -27,8 +28,18 @@ func main() {
 	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
+	rootCommand.SetArgs(protectNegativeNumbers(rootCommand, os.Args[1:]))
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "onelog:", err)
+		if failure, ok := errors.AsType[exitError](err); ok {
+			os.Exit(failure.status)
+		}
 		os.Exit(1)
 	}
+}
+
+// exitError is an error with an exit status other than 1.
+type exitError struct {
+	error
+	status int
 }

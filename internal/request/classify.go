@@ -35,6 +35,12 @@ func IsRead(request *onelogv1.Request) bool {
 	return true
 }
 
+// RevealsValue reports whether operation's result can contain the key's value.
+func RevealsValue(operation *onelogv1.Operation) bool {
+	return operation.Type == Get || operation.Type == Increment ||
+		operation.Condition == onelogv1.Condition_CONDITION_VERSION || operation.Condition == onelogv1.Condition_CONDITION_VALUE
+}
+
 // HasIdentity reports whether request has a session or an idempotency key.
 func HasIdentity(request *onelogv1.Request) bool {
 	return request.Session != nil || request.Idempotency != nil

@@ -160,10 +160,11 @@ func getBackoff(failureCount int32, limit time.Duration) time.Duration {
 
 // KeepUnknown corrects the response to a write whose earlier attempt may have
 // taken effect. A refusal describes its own attempt only, so it stays unknown
-// unless the leader reached it after deduplication.
+// unless every attempt gets the same refusal.
 func KeepUnknown(response *onelogv1.Response) {
 	switch response.GetError().GetCode() {
-	case onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH:
+	case onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW,
+		onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH:
 	default:
 		if response.Outcome == request.NotApplied {
 			response.Outcome = request.Unknown

@@ -80,6 +80,8 @@ type Router struct {
 	mutex        sync.Mutex
 	activeShards []*shard
 	activated    chan struct{}
+	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
+	hasConfirmedTime bool
 
 	outstandingBytes atomic.Int64
 	retryBudget      retryBudget

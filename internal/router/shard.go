@@ -144,7 +144,8 @@ func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Respo
 func (s *shard) retry(c *call, source *link, response *onelogv1.Response, now time.Duration) bool {
 	r := s.router
 	if !request.IsTransient(response) {
-		if response.GetError().GetCode() == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED {
+		// Either can mean that the session's expiry was based on a wrong cluster time.
+		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
 		}
 		return false

@@ -40,11 +40,13 @@ func (r *Router) SetRouting(routing *onelogv1.Routing) {
 	if routing.ClusterId != r.clusterID {
 		return
 	}
-	r.clusterStartMs.Store(int64(routing.ClusterTimeMs) - r.getNow().Milliseconds())
-
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.table.Load()
+	if !routing.Tentative || !r.hasConfirmedTime {
+		r.hasConfirmedTime = !routing.Tentative
+		r.clusterStartMs.Store(int64(routing.ClusterTimeMs) - r.getNow().Milliseconds())
+	}
 	if len(routing.Shards) != len(r.shards) || previous.links != nil && routing.Version <= previous.version {
 		return
 	}

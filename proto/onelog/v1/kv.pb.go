@@ -1629,6 +1629,9 @@ type Routing struct {
 	Shards []*Routing_Shard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Cluster time in Unix milliseconds, the base of Session.expires_at_ms.
 	ClusterTimeMs uint64 `protobuf:"varint,5,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// The node is not ready, so its routing may be old, and its cluster time may
+	// be its own clock alone. Prefer another node's answer.
+	Tentative     bool `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1699,13 @@ func (x *Routing) GetClusterTimeMs() uint64 {
 		return x.ClusterTimeMs
 	}
 	return 0
+}
+
+func (x *Routing) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 type Routing_Node struct {
@@ -1907,14 +1917,15 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xae\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xcc\x02\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.onelog.v1.Routing.NodeR\x05nodes\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.onelog.v1.Routing.ShardR\x06shards\x12&\n" +
-	"\x0fcluster_time_ms\x18\x05 \x01(\x04R\rclusterTimeMs\x1a=\n" +
+	"\x0fcluster_time_ms\x18\x05 \x01(\x04R\rclusterTimeMs\x12\x1c\n" +
+	"\ttentative\x18\x06 \x01(\bR\ttentative\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x1a\"\n" +

@@ -544,6 +544,7 @@ func (m *Routing) CloneVT() *Routing {
 	r.ClusterId = m.ClusterId
 	r.Version = m.Version
 	r.ClusterTimeMs = m.ClusterTimeMs
+	r.Tentative = m.Tentative
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Routing_Node, len(rhs))
 		for k, v := range rhs {
@@ -1276,6 +1277,9 @@ func (this *Routing) EqualVT(that *Routing) bool {
 		}
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
+		return false
+	}
+	if this.Tentative != that.Tentative {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2540,6 +2544,16 @@ func (m *Routing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tentative {
+		i--
+		if m.Tentative {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ClusterTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
 		i--
@@ -3105,6 +3119,9 @@ func (m *Routing) SizeVT() (n int) {
 	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
+	if m.Tentative {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6392,6 +6409,26 @@ func (m *Routing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9658,6 +9695,26 @@ func (m *Routing) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tentative", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Tentative = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

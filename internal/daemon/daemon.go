@@ -1,0 +1,203 @@
+// Package daemon assembles one whole node process: the node, the controller, and
+// the gRPC and HTTP servers. The server command and the simulation run it.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/server"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// drainTimeout is how long clients get to finish after the node has stopped.
+	drainTimeout = 2 * time.Second
+	// Each of the server's buffers gets 1/bufferBudgetDivisor of the memory budget.
+	bufferBudgetDivisor = 32
+)
+
+// Config configures one node process.
+type Config struct {
+	// Node's Dial and Registry are set by Run, and so are its advertised addresses
+	// where they are empty. All listeners use its Network.
+	Node node.Config
+	// Cluster's Node, Dial, Logger and Registry are set by Run.
+	Cluster                                cluster.Config
+	ClientListenAddress, HTTPListenAddress string
+	// AdvertiseHost replaces the host of the listen addresses when they are advertised.
+	AdvertiseHost string
+	// Credentials is nil for plaintext.
+	Credentials *security.NodeCredentials
+	// Registry is served at /metrics. Nil means a new one.
+	Registry *prometheus.Registry
+	// NewAdministrativeHandlers, if set, returns further HTTP handlers for
+	// administrators, by ServeMux pattern. dial connects to any node's client address.
+	NewAdministrativeHandlers func(local *node.Node, dial cluster.DialFunc) map[string]http.Handler
+	// OnNodeCreated, if set, receives the node before it runs.
+	OnNodeCreated func(*node.Node)
+}
+
+// Run serves until ctx ends or a part fails. When ctx ends, it hands over
+// leadership and answers pending requests before it returns nil.
+func Run(ctx context.Context, config Config) error {
+	plainNetwork := config.Node.Network
+	if err := config.fillDefaults(); err != nil {
+		return err
+	}
+	local, err := node.New(config.Node)
+	if err != nil {
+		return err
+	}
+	var listeners []net.Listener
+	for _, address := range []string{config.ClientListenAddress, config.HTTPListenAddress} {
+		listener, err := plainNetwork.Listen(ctx, address)
+		if err != nil {
+			// With an ended context, Run only unlocks the data directory.
+			ended, cancel := context.WithCancel(ctx)
+			cancel()
+			_ = local.Run(ended)
+			return err
+		}
+		defer listener.Close()
+		listeners = append(listeners, listener)
+	}
+	if config.OnNodeCreated != nil {
+		config.OnNodeCreated(local)
+	}
+	return serveNode(ctx, config, local, listeners[0], listeners[1])
+}
+
+func (c *Config) fillDefaults() error {
+	c.Node.Logger = cmp.Or(c.Node.Logger, slog.New(slog.DiscardHandler))
+	c.Node.MemoryBudget = cmp.Or(c.Node.MemoryBudget, node.DefaultMemoryBudget)
+	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
+	if c.Credentials != nil {
+		c.Node.Network = c.Credentials.WrapNetwork(c.Node.Network)
+	}
+	c.Node.Dial, c.Node.Registry = rpc.Dialer{Network: c.Node.Network}.Dial, c.Registry
+	c.Cluster.Dial, c.Cluster.Logger, c.Cluster.Registry = c.Node.Dial, c.Node.Logger, c.Registry
+	return cmp.Or(
+		c.fillAdvertisedAddress(&c.Node.ClientAddress, c.ClientListenAddress),
+		c.fillAdvertisedAddress(&c.Node.HTTPAddress, c.HTTPListenAddress),
+		c.fillAdvertisedAddress(&c.Node.PeerAddress, c.Node.PeerListenAddress),
+	)
+}
+
+func (c *Config) fillAdvertisedAddress(advertised *string, listenAddress string) error {
+	if *advertised != "" {
+		return nil
+	}
+	host, port, err := net.SplitHostPort(listenAddress)
+	if err != nil || port == "0" || port == "" {
+		return fmt.Errorf("listen address %q is not HOST:PORT with a nonzero port", listenAddress)
+	}
+	if host = cmp.Or(c.AdvertiseHost, host); host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("listen address %q names no host that others can reach: set --advertise-host", listenAddress)
+	}
+	if _, _, err := net.SplitHostPort(host); err == nil {
+		return fmt.Errorf("advertised host %q must not have a port", host)
+	}
+	if c.Credentials != nil {
+		if err := c.Credentials.GetCertificate().VerifyHostname(host); err != nil {
+			return fmt.Errorf("node certificate does not cover the advertised host: %w", err)
+		}
+	}
+	*advertised = net.JoinHostPort(host, port)
+	return nil
+}
+
+func serveNode(ctx context.Context, config Config, local *node.Node, clientListener, httpListener net.Listener) error {
+	logger := config.Node.Logger
+	group, ctx := errgroup.WithContext(ctx)
+	var tlsConfig *tls.Config
+	if config.Credentials != nil {
+		tlsConfig = config.Credentials.NewServerConfig()
+		httpListener = tls.NewListener(httpListener, tlsConfig)
+		watchCredentials(ctx, group, config)
+	}
+	api := server.New(server.Config{
+		Node: local, Dial: config.Node.Dial, Logger: logger, Registry: config.Registry, BufferBudget: config.Node.MemoryBudget / bufferBudgetDivisor,
+	})
+	defer api.Close()
+	config.Cluster.Node = local
+	controller := cluster.NewController(config.Cluster)
+	grpcServer := api.NewGRPCServer(tlsConfig)
+	nodev1.RegisterNodeServer(grpcServer, local.GetService())
+	controller.RegisterAdmin(grpcServer)
+	administrative := http.NewServeMux()
+	if config.NewAdministrativeHandlers != nil {
+		for pattern, handler := range config.NewAdministrativeHandlers(local, config.Node.Dial) {
+			administrative.Handle(pattern, handler)
+		}
+	}
+	httpServer := api.NewHTTPServer(administrative)
+
+	logger.Info("listening", "client_address", config.Node.ClientAddress, "http_address", config.Node.HTTPAddress,
+		"peer_address", config.Node.PeerAddress, "tls", tlsConfig != nil)
+	group.Go(func() error { return ignoreError(grpcServer.Serve(clientListener), grpc.ErrServerStopped) })
+	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
+	group.Go(func() error {
+		err := controller.Run(ctx)
+		return ignoreError(err, ctx.Err())
+	})
+	group.Go(func() error {
+		err := local.Run(ctx)
+		// Returning first ends the controller if the node has failed.
+		group.Go(func() error {
+			api.Drain()
+			stopServers(grpcServer, httpServer)
+			return nil
+		})
+		return err
+	})
+	return group.Wait()
+}
+
+func watchCredentials(ctx context.Context, group *errgroup.Group, config Config) {
+	config.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "onelog_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires, in Unix seconds.",
+	}, func() float64 { return float64(config.Credentials.GetCertificate().NotAfter.Unix()) }))
+	group.Go(func() error {
+		config.Credentials.WatchFiles(ctx, config.Node.Logger)
+		return nil
+	})
+}
+
+func ignoreError(err, expected error) error {
+	if errors.Is(err, expected) {
+		return nil
+	}
+	return err
+}
+
+// stopServers lets requests finish for up to drainTimeout.
+func stopServers(grpcServer *grpc.Server, httpServer *http.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() {
+		_ = httpServer.Shutdown(ctx)
+		_ = httpServer.Close()
+	})
+	stopForcing := context.AfterFunc(ctx, grpcServer.Stop)
+	grpcServer.GracefulStop()
+	stopForcing()
+	group.Wait()
+}

@@ -1,0 +1,127 @@
+package jsonapi
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Record is the result of an operation or one record of a scan. A key or value
+// that is not UTF-8 appears in base64 instead.
+type Record struct {
+	Key         *string `json:"key,omitempty"`
+	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	Version     uint64  `json:"version,string"`
+	ExpiresAt   string  `json:"expires_at,omitempty"`
+}
+
+// Transaction is the reply to an applied transaction.
+type Transaction struct {
+	Results []Record `json:"results"`
+}
+
+// Page is the reply to a scan.
+type Page struct {
+	Records []Record `json:"records"`
+	More    bool     `json:"more"`
+}
+
+// Error is the reply to any request that was not applied.
+type Error struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Outcome string `json:"outcome,omitempty"`
+	// FailedIndex and Record describe a failed condition and the state that it saw.
+	FailedIndex *uint32 `json:"failed_index,string,omitempty"`
+	*Record
+}
+
+// NotFound is the reply to a get of an absent key.
+var NotFound = Error{Code: "not_found", Message: "key not found"}
+
+func encodeBytes(data []byte) (text *string, binary []byte) {
+	if utf8.Valid(data) {
+		return new(string(data)), nil
+	}
+	return nil, data
+}
+
+// FormatExpiry formats a record's expiry in RFC 3339. It is empty for no expiry.
+func FormatExpiry(result *onelogv1.Result) string {
+	if result.ExpiresAtMs == 0 {
+		return ""
+	}
+	return time.UnixMilli(int64(result.ExpiresAtMs)).UTC().Format(time.RFC3339Nano)
+}
+
+func newRecord(result *onelogv1.Result, hasValue bool) Record {
+	record := Record{Version: result.Version, ExpiresAt: FormatExpiry(result)}
+	if hasValue && result.Version != 0 {
+		record.Value, record.ValueBase64 = encodeBytes(result.Value)
+	}
+	return record
+}
+
+// NewResult converts the result of an applied operation.
+func NewResult(operation *onelogv1.Operation, result *onelogv1.Result) Record {
+	record := newRecord(result, operation.Type == request.Get)
+	if operation.Type == request.Increment {
+		record.Value = new(strconv.FormatInt(result.Counter, 10))
+	}
+	return record
+}
+
+// NewTransaction converts the response to an applied transaction.
+func NewTransaction(message *onelogv1.Request, response *onelogv1.Response) Transaction {
+	results := make([]Record, len(response.Results))
+	for index, result := range response.Results {
+		results[index] = NewResult(message.Operations[index], result)
+	}
+	return Transaction{Results: results}
+}
+
+// NewPage converts the response to a scan.
+func NewPage(response *onelogv1.Response) Page {
+	page := Page{Records: make([]Record, len(response.Results)), More: response.More}
+	for index, result := range response.Results {
+		record := newRecord(result, true)
+		record.Key, record.KeyBase64 = encodeBytes(result.Key)
+		page.Records[index] = record
+	}
+	return page
+}
+
+// NewError converts a response whose outcome is not applied, unknown or condition
+// failed. message is needed only for the last.
+func NewError(message *onelogv1.Request, response *onelogv1.Response) Error {
+	outcome := request.FormatOutcome(response.Outcome)
+	if response.Outcome != request.ConditionFailed {
+		return Error{Code: request.FormatCode(response.Error.GetCode()), Message: response.Error.GetMessage(), Outcome: outcome}
+	}
+	operation, result := message.Operations[response.FailedIndex], response.Results[0]
+	record := newRecord(result, request.RevealsValue(operation))
+	var reason string
+	switch {
+	case operation.Type == request.Increment:
+		record = NewResult(operation, result)
+		reason = fmt.Sprintf("counter %d plus delta %d is outside the bounds", result.Counter, operation.Delta)
+	case result.Version == 0:
+		reason = "the key is absent"
+	case operation.Condition == onelogv1.Condition_CONDITION_ABSENT:
+		reason = fmt.Sprintf("the key is present with version %d", result.Version)
+	case operation.Condition == onelogv1.Condition_CONDITION_VERSION:
+		reason = fmt.Sprintf("the version is %d, expected %d", result.Version, operation.ExpectedVersion)
+	default:
+		reason = fmt.Sprintf("the value at version %d differs from the expected value", result.Version)
+	}
+	if len(message.Operations) > 1 {
+		reason = fmt.Sprintf("operation %d: %s", response.FailedIndex, reason)
+	}
+	return Error{Code: outcome, Message: reason, Outcome: outcome, FailedIndex: &response.FailedIndex, Record: &record}
+}

@@ -1,0 +1,218 @@
+package security
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/network"
+)
+
+const reloadInterval = time.Second
+
+// Files names the PEM files of one TLS identity. The zero Files means plaintext.
+type Files struct {
+	// CA holds one or more trusted certificates.
+	CA, Certificate, Key string
+}
+
+// IsEnabled reports whether any file is named.
+func (f Files) IsEnabled() bool { return f != Files{} }
+
+// LoadClientConfig returns the TLS configuration of a client, or nil for plaintext.
+func (f Files) LoadClientConfig() (*tls.Config, error) {
+	if !f.IsEnabled() {
+		return nil, nil
+	}
+	loaded, err := f.loadIdentity(nil)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.newConfig(), nil
+}
+
+// identity is the immutable content of Files.
+type identity struct {
+	contents    [][]byte
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+// loadIdentity returns previous, which may be nil, if no file has changed.
+func (f Files) loadIdentity(previous *identity) (*identity, error) {
+	loaded := &identity{authorities: x509.NewCertPool()}
+	for _, path := range []string{f.CA, f.Certificate, f.Key} {
+		if path == "" {
+			return nil, errors.New("TLS requires all of --tls-ca, --tls-cert and --tls-key")
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("read TLS file: %w", err)
+		}
+		loaded.contents = append(loaded.contents, content)
+	}
+	if previous != nil && slices.EqualFunc(previous.contents, loaded.contents, bytes.Equal) {
+		return previous, nil
+	}
+	if !loaded.authorities.AppendCertsFromPEM(loaded.contents[0]) {
+		return nil, fmt.Errorf("CA file %s contains no PEM certificate", f.CA)
+	}
+	var err error
+	if loaded.certificate, err = tls.X509KeyPair(loaded.contents[1], loaded.contents[2]); err == nil {
+		err = loaded.verifyUsage(x509.ExtKeyUsageClientAuth)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s with key %s and CA %s: %w", f.Certificate, f.Key, f.CA, err)
+	}
+	return loaded, nil
+}
+
+// verifyUsage checks that the identity's own CA accepts its certificate.
+func (i *identity) verifyUsage(usage x509.ExtKeyUsage) error {
+	intermediates := x509.NewCertPool()
+	intermediates.AppendCertsFromPEM(i.contents[1])
+	_, err := i.certificate.Leaf.Verify(x509.VerifyOptions{Roots: i.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
+	return err
+}
+
+// newConfig returns a configuration for either side. As a client it accepts only
+// a node.
+func (i *identity) newConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{i.certificate},
+		RootCAs:          i.authorities,
+		ClientCAs:        i.authorities,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		VerifyConnection: requireNode,
+		// A resumed session would skip verification against a reloaded CA.
+		SessionTicketsDisabled: true,
+		// Small first records help only browsers, and cost a system call each.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func requireNode(state tls.ConnectionState) error {
+	if principal := GetPrincipal(&state); !principal.IsNode {
+		return fmt.Errorf("certificate %q is not a node certificate", principal.Name)
+	}
+	return nil
+}
+
+// NodeCredentials is a node's TLS identity. Each handshake uses the latest valid
+// content of its files.
+type NodeCredentials struct {
+	files   Files
+	current atomic.Pointer[identity]
+}
+
+// LoadNodeCredentials loads files, which must hold a node certificate.
+func LoadNodeCredentials(files Files) (*NodeCredentials, error) {
+	credentials := &NodeCredentials{files: files}
+	if _, err := credentials.reloadFiles(); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+func (c *NodeCredentials) reloadFiles() (hasChanged bool, err error) {
+	previous := c.current.Load()
+	loaded, err := c.files.loadIdentity(previous)
+	if err != nil || loaded == previous {
+		return false, err
+	}
+	if !parsePrincipal(loaded.certificate.Leaf).IsNode || loaded.verifyUsage(x509.ExtKeyUsageServerAuth) != nil {
+		return false, fmt.Errorf("%s is not a node certificate; create one with \"onelog cert node\"", c.files.Certificate)
+	}
+	c.current.Store(loaded)
+	return true, nil
+}
+
+// WatchFiles reloads changed files until ctx ends. Files that are invalid, as
+// they are halfway through a replacement, leave the previous identity in use.
+func (c *NodeCredentials) WatchFiles(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	for loggedError := ""; ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		hasChanged, err := c.reloadFiles()
+		switch {
+		case hasChanged:
+			loggedError = ""
+			logger.Info("reloaded TLS files", "certificate", c.files.Certificate, "expires_at", c.GetCertificate().NotAfter)
+		case err != nil && err.Error() != loggedError:
+			loggedError = err.Error()
+			logger.Error("TLS files are invalid; the previous ones stay in use", "error", err)
+		}
+	}
+}
+
+// GetCertificate returns the node's current certificate.
+func (c *NodeCredentials) GetCertificate() *x509.Certificate {
+	return c.current.Load().certificate.Leaf
+}
+
+// NewServerConfig returns the configuration of a listener that accepts every
+// certificate of the CA. The server then checks roles per request.
+func (c *NodeCredentials) NewServerConfig() *tls.Config {
+	return c.newListenerConfig(nil)
+}
+
+func (c *NodeCredentials) newListenerConfig(verify func(tls.ConnectionState) error) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config := c.current.Load().newConfig()
+		config.VerifyConnection = verify
+		return config, nil
+	}}
+}
+
+// WrapNetwork returns a network on which both ends of a connection are nodes.
+func (c *NodeCredentials) WrapNetwork(base network.Network) network.Network {
+	return nodeNetwork{base: base, credentials: c}
+}
+
+type nodeNetwork struct {
+	base        network.Network
+	credentials *NodeCredentials
+}
+
+func (n nodeNetwork) Listen(ctx context.Context, address string) (net.Listener, error) {
+	listener, err := n.base.Listen(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, n.credentials.newListenerConfig(requireNode)), nil
+}
+
+func (n nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := n.base.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	config := n.credentials.current.Load().newConfig()
+	// The gRPC port requires the protocol name, and the peer port ignores it.
+	config.ServerName, config.NextProtos = host, []string{"h2"}
+	secured := tls.Client(connection, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		connection.Close()
+		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
+	}
+	return secured, nil
+}

@@ -1,0 +1,142 @@
+// Package security implements mutual TLS: certificates, their reloading, and the
+// roles that they carry.
+//
+// Roles are URI subject alternative names, so any CA can issue them:
+// "onelog:node", "onelog:admin", "onelog:read?prefix=P" and "onelog:write?prefix=P".
+package security
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"net/url"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	roleScheme        = "onelog"
+	roleNode          = "node"
+	roleAdministrator = "admin"
+	roleRead          = "read"
+	roleWrite         = "write"
+	prefixParameter   = "prefix"
+)
+
+// Principal is a caller and its roles.
+type Principal struct {
+	// Name is the certificate's common name.
+	Name                        string
+	IsNode, IsAdministrator     bool
+	ReadPrefixes, WritePrefixes []string
+
+	// isUnauthenticated marks a caller of a listener without TLS.
+	isUnauthenticated bool
+}
+
+// GetPrincipal returns the caller on a connection. state is nil for a listener
+// without TLS, whose callers are administrators.
+func GetPrincipal(state *tls.ConnectionState) *Principal {
+	switch {
+	case state == nil:
+		return &Principal{Name: "unauthenticated", IsAdministrator: true, isUnauthenticated: true}
+	case len(state.VerifiedChains) == 0:
+		return new(Principal)
+	}
+	return parsePrincipal(state.VerifiedChains[0][0])
+}
+
+func parsePrincipal(certificate *x509.Certificate) *Principal {
+	principal := &Principal{Name: certificate.Subject.CommonName}
+	for _, uri := range certificate.URIs {
+		if uri.Scheme != roleScheme {
+			continue
+		}
+		// A malformed or missing prefix grants nothing: the empty prefix is all keys.
+		query, _ := url.ParseQuery(uri.RawQuery)
+		switch uri.Opaque {
+		case roleNode:
+			principal.IsNode = true
+		case roleAdministrator:
+			principal.IsAdministrator = true
+		case roleRead:
+			principal.ReadPrefixes = append(principal.ReadPrefixes, query[prefixParameter]...)
+		case roleWrite:
+			principal.WritePrefixes = append(principal.WritePrefixes, query[prefixParameter]...)
+		}
+	}
+	return principal
+}
+
+// encodeRoles is the inverse of parsePrincipal.
+func (p *Principal) encodeRoles() []*url.URL {
+	var uris []*url.URL
+	addRole := func(role string, prefixes []string) {
+		uris = append(uris, &url.URL{Scheme: roleScheme, Opaque: role, RawQuery: url.Values{prefixParameter: prefixes}.Encode()})
+	}
+	if p.IsNode {
+		addRole(roleNode, nil)
+	}
+	if p.IsAdministrator {
+		addRole(roleAdministrator, nil)
+	}
+	for _, prefix := range p.ReadPrefixes {
+		addRole(roleRead, []string{prefix})
+	}
+	for _, prefix := range p.WritePrefixes {
+		addRole(roleWrite, []string{prefix})
+	}
+	return uris
+}
+
+// IsPrivileged reports whether the principal may administer the cluster and
+// access every key.
+func (p *Principal) IsPrivileged() bool { return p.IsNode || p.IsAdministrator }
+
+// Authorize checks a validated request. An operation whose result can reveal a
+// value needs read permission too. The check precedes deduplication, so it also
+// guards stored replies.
+func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
+	if p.IsPrivileged() {
+		return nil
+	}
+	if message.Scan != nil {
+		return p.checkPrefix(roleRead, p.ReadPrefixes, message.Scan.Prefix)
+	}
+	for _, operation := range message.Operations {
+		var failure *onelogv1.Error
+		if operation.Type != request.Get {
+			failure = p.checkPrefix(roleWrite, p.WritePrefixes, operation.Key)
+		}
+		if failure == nil && request.RevealsValue(operation) {
+			failure = p.checkPrefix(roleRead, p.ReadPrefixes, operation.Key)
+		}
+		if failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func (p *Principal) checkPrefix(role string, prefixes []string, key []byte) *onelogv1.Error {
+	if slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.HasPrefix(key, []byte(prefix)) }) {
+		return nil
+	}
+	return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "certificate %q has no %s permission for key %q", p.Name, role, key)
+}
+
+// BindClientID maps a session's client ID into the principal's own ID space. A
+// shard returns a stored session result for the ID and sequence number alone, so
+// without this a caller could fetch or discard another caller's results. A node
+// forwards IDs that are bound already.
+func (p *Principal) BindClientID(clientID uint64) uint64 {
+	if p.IsNode || p.isUnauthenticated {
+		return clientID
+	}
+	digest := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, clientID), p.Name...))
+	return max(binary.LittleEndian.Uint64(digest[:]), 1)
+}

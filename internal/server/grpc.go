@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/security"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	nodeServicePrefix = "/onelog.node.v1.Node/"
+	// maxLoggedRequestSize excludes topologies from the audit log.
+	maxLoggedRequestSize = 1024
+	// streamWorkerCount goroutines serve unary calls, so that their stacks grow once.
+	streamWorkerCount = 64
+)
+
+// NewGRPCServer returns a server with the KV, health and reflection services.
+// Any service that the caller adds is open only to nodes and administrators.
+// tlsConfig is nil for plaintext.
+func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
+	grpcServer := rpc.NewServer(tlsConfig,
+		grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
+	onelogv1.RegisterKVServer(grpcServer, kvService{server: s})
+	s.registerHealth(grpcServer)
+	reflection.Register(grpcServer)
+	return grpcServer
+}
+
+func getPrincipal(ctx context.Context) *security.Principal {
+	remote, _ := peer.FromContext(ctx)
+	if info, isTLS := remote.AuthInfo.(credentials.TLSInfo); isTLS {
+		return security.GetPrincipal(&info.State)
+	}
+	return security.GetPrincipal(nil)
+}
+
+// isPublicMethod reports whether any certificate of the CA may call method.
+func isPublicMethod(method string) bool {
+	return strings.HasPrefix(method, "/onelog.v1.KV/") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.")
+}
+
+func (s *Server) interceptUnary(ctx context.Context, in any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (out any, err error) {
+	if isPublicMethod(info.FullMethod) {
+		return handler(ctx, in)
+	}
+	message, _ := in.(proto.Message)
+	err = s.runPrivileged(ctx, info.FullMethod, message, func() error {
+		out, err = handler(ctx, in)
+		return err
+	})
+	return out, err
+}
+
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if isPublicMethod(info.FullMethod) {
+		return handler(service, stream)
+	}
+	return s.runPrivileged(stream.Context(), info.FullMethod, nil, func() error { return handler(service, stream) })
+}
+
+// runPrivileged authorizes, runs and logs an administrative call. Only streams
+// carry values, and their messages are not logged: in is nil for them.
+func (s *Server) runPrivileged(ctx context.Context, method string, in proto.Message, handle func() error) error {
+	principal := getPrincipal(ctx)
+	var err error
+	if principal.IsPrivileged() {
+		err = handle()
+		// Queries change nothing, and nodes direct each other all the time.
+		name := method[strings.LastIndexByte(method, '/')+1:]
+		if strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List") || principal.IsNode && strings.HasPrefix(method, nodeServicePrefix) {
+			return err
+		}
+	} else {
+		in, err = nil, status.Errorf(codes.PermissionDenied, "%s requires an administrator or node certificate, and %q is neither", method, principal.Name)
+	}
+	parameters := ""
+	if in != nil && proto.Size(in) <= maxLoggedRequestSize {
+		parameters = protojson.MarshalOptions{}.Format(in)
+	}
+	remote, _ := peer.FromContext(ctx)
+	s.logAction(principal, remote.Addr.String(), method, status.Code(err).String(), slog.String("parameters", parameters))
+	return err
+}
+
+func (s *Server) logAction(principal *security.Principal, address, action, result string, attributes ...slog.Attr) {
+	s.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "administrative action", append([]slog.Attr{
+		slog.String("action", action), slog.String("principal", principal.Name), slog.String("address", address), slog.String("result", result),
+	}, attributes...)...)
+}

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/dorellpay/onelog/internal/jsonapi"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/security"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	dataPathPrefix = "/v1/"
+	// transferTimeout bounds the transfer of a request's body, and of its reply.
+	transferTimeout = 30 * time.Second
+)
+
+// NewHTTPServer returns the server of the HTTP port. administrative serves the
+// paths that the API does not define, for nodes and administrators only. This
+// method adds /debug/pprof/ to it.
+func (s *Server) NewHTTPServer(administrative *http.ServeMux) *http.Server {
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
+		administrative.HandleFunc("/debug/pprof/"+name, func(w http.ResponseWriter, r *http.Request) {
+			s.logAction(security.GetPrincipal(r.TLS), r.RemoteAddr, r.URL.EscapedPath(), "started")
+			handler(w, r)
+		})
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { s.serveAdministrative(w, r, administrative) })
+
+	// A page of another site must not write through a browser's certificate or
+	// its access to loopback.
+	crossOrigin := http.NewCrossOriginProtection()
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			switch err := crossOrigin.Check(r); {
+			case err != nil:
+				writeRefusal(w, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err))
+			case strings.HasPrefix(r.URL.EscapedPath(), dataPathPrefix):
+				// ServeMux would redirect keys such as "a//b" and "..".
+				s.serveData(w, r)
+			default:
+				mux.ServeHTTP(w, r)
+			}
+		}),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	if !s.config.Node.IsReady() {
+		writeJSON(w, http.StatusServiceUnavailable, jsonapi.Error{Code: "unavailable", Message: "node has not joined, has not caught up, or is stopping"})
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+func (s *Server) serveAdministrative(w http.ResponseWriter, r *http.Request, administrative *http.ServeMux) {
+	principal := security.GetPrincipal(r.TLS)
+	switch _, pattern := administrative.Handler(r); {
+	case pattern == "":
+		writeUnknownPath(w, r)
+	case !principal.IsPrivileged():
+		s.logAction(principal, r.RemoteAddr, pattern, "PermissionDenied")
+		writeRefusal(w, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+			"this path requires an administrator certificate, and %q is not one", principal.Name))
+	default:
+		administrative.ServeHTTP(w, r)
+	}
+}
+
+// writeUnknownPath uses a code that differs from that of an absent key.
+func writeUnknownPath(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, http.StatusNotFound, jsonapi.Error{Code: "unknown_path", Message: fmt.Sprintf("%.20s %.200q is not part of the API", r.Method, r.URL.EscapedPath())})
+}
+
+func writeRefusal(w http.ResponseWriter, failure *onelogv1.Error) {
+	writeFailure(w, nil, request.NewRefusal(0, failure))
+}
+
+// writeFailure writes a response whose outcome is not applied.
+func writeFailure(w http.ResponseWriter, message *onelogv1.Request, response *onelogv1.Response) {
+	code := getStatusCodes(response).http
+	if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	writeJSON(w, code, jsonapi.NewError(message, response))
+}
+
+type jsonReply interface {
+	jsonapi.Error | jsonapi.Record | jsonapi.Transaction | jsonapi.Page
+}
+
+func writeJSON[Reply jsonReply](w http.ResponseWriter, code int, reply Reply) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	// The only possible error is that the client has gone.
+	_ = json.NewEncoder(w).Encode(reply)
+}

@@ -1,0 +1,167 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/jsonapi"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/security"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// route is one method on one path of the data API.
+type route struct {
+	method string
+	// A path that ends in a slash is followed by a key.
+	path string
+	// parameters are the query parameters other than timeout.
+	parameters  []string
+	maxBodySize int64
+	decode      func(httpInput) (*onelogv1.Request, *onelogv1.Error)
+	encode      func(http.ResponseWriter, *onelogv1.Request, *onelogv1.Response)
+}
+
+var routes = []route{
+	{http.MethodGet, "/v1/kv/", []string{"consistency"}, 0, decodeGet, writeValue},
+	{http.MethodHead, "/v1/kv/", []string{"consistency"}, 0, decodeGet, writeValue},
+	{http.MethodPut, "/v1/kv/", []string{"ttl"}, request.MaxValueSize, decodePut, writeResult},
+	{http.MethodDelete, "/v1/kv/", nil, 0, decodeDelete, writeResult},
+	{http.MethodPost, "/v1/increment/", nil, 4 << 10, decodeIncrement, writeResult},
+	{http.MethodPost, "/v1/cas/", nil, jsonapi.MaxDocumentSize, decodeCompareAndSet, writeResult},
+	{http.MethodPost, "/v1/txn", nil, jsonapi.MaxDocumentSize, decodeTransaction, writeTransaction},
+	{http.MethodGet, "/v1/scan", []string{"prefix", "start_after", "limit", "consistency"}, 0, decodeScan, writePage},
+}
+
+// findRoute returns the route of a request, or else the methods of its path.
+func findRoute(method, escapedPath string) (found *route, allowedMethods []string) {
+	for index := range routes {
+		candidate := &routes[index]
+		if escapedPath == candidate.path || strings.HasSuffix(candidate.path, "/") && strings.HasPrefix(escapedPath, candidate.path) {
+			if candidate.method == method {
+				return candidate, nil
+			}
+			allowedMethods = append(allowedMethods, candidate.method)
+		}
+	}
+	return nil, allowedMethods
+}
+
+func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
+	route, allowedMethods := findRoute(r.Method, r.URL.EscapedPath())
+	switch {
+	case route == nil && len(allowedMethods) == 0:
+		writeUnknownPath(w, r)
+		return
+	case route == nil:
+		slices.Sort(allowedMethods)
+		allowed := strings.Join(allowedMethods, ", ")
+		w.Header().Set("Allow", allowed)
+		writeJSON(w, http.StatusMethodNotAllowed, jsonapi.Error{Code: "method_not_allowed", Message: fmt.Sprintf("method is %.20s, expected %s", r.Method, allowed)})
+		return
+	}
+	startTime := time.Now()
+	message, response := s.executeHTTP(w, r, route)
+	s.metrics.http.observeResponse(response, startTime)
+	// The server resets the deadlines for the connection's next request.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	if response.Outcome == request.Applied {
+		route.encode(w, message, response)
+	} else {
+		writeFailure(w, message, response)
+	}
+}
+
+func (s *Server) executeHTTP(w http.ResponseWriter, r *http.Request, route *route) (*onelogv1.Request, *onelogv1.Response) {
+	var body []byte
+	if r.ContentLength != 0 {
+		reservedBytes := r.ContentLength
+		if reservedBytes < 0 {
+			reservedBytes = route.maxBodySize
+		}
+		failure := s.reserveBody(reservedBytes, route)
+		if failure == nil {
+			defer s.bodyBytes.Release(reservedBytes)
+			body, failure = readBody(w, r, route)
+		}
+		if failure != nil {
+			return nil, request.NewRefusal(0, failure)
+		}
+	}
+	message, timeout, failure := route.decodeRequest(r, body)
+	if failure != nil {
+		return nil, request.NewRefusal(0, failure)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+	defer cancel()
+	return message, s.execute(ctx, security.GetPrincipal(r.TLS), message)
+}
+
+func (s *Server) reserveBody(size int64, route *route) *onelogv1.Error {
+	if size > route.maxBodySize {
+		return request.NewTooLargeError("body size in bytes", int(size), int(route.maxBodySize))
+	}
+	if !s.bodyBytes.TryAcquire(size) {
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "concurrent request bodies exceed %d bytes", s.config.BufferBudget)
+	}
+	return nil
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, route *route) ([]byte, *onelogv1.Error) {
+	// A deadline that passed after the body would cancel the request's context.
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+	body, err := io.ReadAll(io.LimitReader(r.Body, route.maxBodySize+1))
+	switch {
+	case err != nil:
+		return nil, request.NewInvalidError("read request body: %v", err)
+	case int64(len(body)) > route.maxBodySize:
+		return nil, request.NewTooLargeError("the part of the chunked body that was read, in bytes,", len(body), int(route.maxBodySize))
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return body, nil
+}
+
+func setETag(w http.ResponseWriter, version uint64) {
+	if version != 0 {
+		// Header.Set would spell it "Etag".
+		w.Header()["ETag"] = []string{`"` + strconv.FormatUint(version, 10) + `"`}
+	}
+}
+
+func writeValue(w http.ResponseWriter, _ *onelogv1.Request, response *onelogv1.Response) {
+	result, header := response.Results[0], w.Header()
+	// Heuristic caching would make a linearizable read stale.
+	header.Set("Cache-Control", "no-store")
+	if result.Version == 0 {
+		writeJSON(w, http.StatusNotFound, jsonapi.NotFound)
+		return
+	}
+	setETag(w, result.Version)
+	header.Set("Content-Type", "application/octet-stream")
+	header.Set("Content-Length", strconv.Itoa(len(result.Value)))
+	if result.ExpiresAtMs != 0 {
+		header.Set("Expires-At", jsonapi.FormatExpiry(result))
+	}
+	_, _ = w.Write(result.Value)
+}
+
+func writeResult(w http.ResponseWriter, message *onelogv1.Request, response *onelogv1.Response) {
+	setETag(w, response.Results[0].Version)
+	writeJSON(w, http.StatusOK, jsonapi.NewResult(message.Operations[0], response.Results[0]))
+}
+
+func writeTransaction(w http.ResponseWriter, message *onelogv1.Request, response *onelogv1.Response) {
+	writeJSON(w, http.StatusOK, jsonapi.NewTransaction(message, response))
+}
+
+func writePage(w http.ResponseWriter, _ *onelogv1.Request, response *onelogv1.Response) {
+	w.Header().Set("Cache-Control", "no-store")
+	writeJSON(w, http.StatusOK, jsonapi.NewPage(response))
+}

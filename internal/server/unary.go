@@ -1,0 +1,118 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// kvService implements onelog.v1.KV.
+type kvService struct {
+	onelogv1.UnimplementedKVServer
+	server *Server
+}
+
+func (k kvService) Get(ctx context.Context, in *onelogv1.GetRequest) (*onelogv1.Response, error) {
+	return k.execute(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Get, Key: in.Key}}, Consistency: in.Consistency})
+}
+
+func (k kvService) Put(ctx context.Context, in *onelogv1.PutRequest) (*onelogv1.Response, error) {
+	return k.executeWrite(ctx, in, &onelogv1.Operation{
+		Type: request.Put, Key: in.Key, Value: in.Value, TtlMs: in.TtlMs, Condition: in.Condition, ExpectedVersion: in.ExpectedVersion,
+	})
+}
+
+func (k kvService) Delete(ctx context.Context, in *onelogv1.DeleteRequest) (*onelogv1.Response, error) {
+	return k.executeWrite(ctx, in, &onelogv1.Operation{Type: request.Delete, Key: in.Key, Condition: in.Condition, ExpectedVersion: in.ExpectedVersion})
+}
+
+func (k kvService) Increment(ctx context.Context, in *onelogv1.IncrementRequest) (*onelogv1.Response, error) {
+	return k.executeWrite(ctx, in, &onelogv1.Operation{Type: request.Increment, Key: in.Key, Delta: in.Delta, Min: in.Min, Max: in.Max})
+}
+
+func (k kvService) CompareAndSet(ctx context.Context, in *onelogv1.CompareAndSetRequest) (*onelogv1.Response, error) {
+	operation := &onelogv1.Operation{Type: request.Put, Key: in.Key, Value: in.Value, TtlMs: in.TtlMs}
+	switch expected := in.Expected.(type) {
+	case *onelogv1.CompareAndSetRequest_ExpectedValue:
+		operation.Condition, operation.ExpectedValue = onelogv1.Condition_CONDITION_VALUE, expected.ExpectedValue
+	case *onelogv1.CompareAndSetRequest_ExpectedVersion:
+		operation.Condition, operation.ExpectedVersion = onelogv1.Condition_CONDITION_VERSION, expected.ExpectedVersion
+	default:
+		return k.refuse(request.NewInvalidError("a compare-and-set requires expected_value or expected_version"))
+	}
+	return k.execute(ctx, newWrite(in, operation))
+}
+
+func (k kvService) Transact(ctx context.Context, in *onelogv1.TransactRequest) (*onelogv1.Response, error) {
+	message := newWrite(in, in.Operations...)
+	if failure := requireIdentity(message); failure != nil {
+		return k.refuse(failure)
+	}
+	return k.execute(ctx, message)
+}
+
+func (k kvService) Scan(ctx context.Context, in *onelogv1.ScanRequest) (*onelogv1.Response, error) {
+	return k.execute(ctx, &onelogv1.Request{Scan: in})
+}
+
+func (k kvService) GetRouting(_ context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
+	topology := k.server.config.Node.LoadTopology()
+	if topology == nil {
+		return nil, status.Error(codes.Unavailable, newNotJoinedError().Message)
+	}
+	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, Version: topology.Version}
+	if in.KnownVersion == 0 || topology.Version > in.KnownVersion {
+		routing = newRouting(topology)
+	}
+	routing.Tentative = !k.server.config.Node.IsReady()
+	routing.ClusterTimeMs = k.server.config.Node.GetClusterTime()
+	return routing, nil
+}
+
+// identified is the request of a unary write.
+type identified interface {
+	GetSession() *onelogv1.Session
+	GetIdempotency() *onelogv1.Idempotency
+}
+
+func newWrite(in identified, operations ...*onelogv1.Operation) *onelogv1.Request {
+	return &onelogv1.Request{Operations: operations, Session: in.GetSession(), Idempotency: in.GetIdempotency()}
+}
+
+// executeWrite serves a call whose request has no field for an expected value.
+func (k kvService) executeWrite(ctx context.Context, in identified, operation *onelogv1.Operation) (*onelogv1.Response, error) {
+	if operation.Condition == onelogv1.Condition_CONDITION_VALUE {
+		return k.refuse(request.NewInvalidError("CONDITION_VALUE requires CompareAndSet or Transact"))
+	}
+	return k.execute(ctx, newWrite(in, operation))
+}
+
+func (k kvService) execute(ctx context.Context, message *onelogv1.Request) (*onelogv1.Response, error) {
+	startTime := time.Now()
+	response := k.server.execute(ctx, getPrincipal(ctx), message)
+	k.server.metrics.unary.observeResponse(response, startTime)
+	if response.Error != nil {
+		return nil, newStatusError(response)
+	}
+	return response, nil
+}
+
+func (k kvService) refuse(failure *onelogv1.Error) (*onelogv1.Response, error) {
+	response := request.NewRefusal(0, failure)
+	k.server.metrics.unary.countResponses(response)
+	return nil, newStatusError(response)
+}
+
+// newStatusError returns a gRPC status with response as its detail.
+func newStatusError(response *onelogv1.Response) error {
+	detailed, err := status.Newf(getStatusCodes(response).grpc, "%s: %s", request.FormatOutcome(response.Outcome), response.Error.Message).WithDetails(response)
+	if err != nil {
+		return err
+	}
+	return detailed.Err()
+}

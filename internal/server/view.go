@@ -1,0 +1,77 @@
+package server
+
+import (
+	"strconv"
+	"sync"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/router"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// clusterView is what the server derives from one topology. It is immutable.
+type clusterView struct {
+	topology *nodev1.Topology
+	router   *router.Router
+	// getProbeKeys returns one key per data shard, indexed by shard ID.
+	getProbeKeys func() [][]byte
+}
+
+func (v *clusterView) getShardCount() uint32 { return uint32(len(v.topology.Shards) - 1) }
+
+// loadView returns the view of the node's current topology, or nil without one.
+func (s *Server) loadView() *clusterView {
+	if view := s.view.Load(); view != nil && view.topology == s.config.Node.LoadTopology() {
+		return view
+	}
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	previous, topology := s.view.Load(), s.config.Node.LoadTopology()
+	if topology == nil || s.isClosed {
+		return nil
+	}
+	if previous != nil && previous.topology == topology {
+		return previous
+	}
+	view := &clusterView{topology: topology}
+	if previous != nil && previous.topology.ClusterId == topology.ClusterId {
+		view.router, view.getProbeKeys = previous.router, previous.getProbeKeys
+		view.router.SetRouting(newRouting(topology))
+	} else {
+		if previous != nil {
+			s.group.Go(previous.router.Close)
+		}
+		// A router admits up to twice its limit.
+		view.router = router.New(router.Config{Dial: s.config.Dial, IsForwarder: true, MaxOutstandingBytes: s.config.BufferBudget / 2}, newRouting(topology))
+		view.getProbeKeys = sync.OnceValue(func() [][]byte { return findProbeKeys(view.getShardCount()) })
+	}
+	s.view.Store(view)
+	return view
+}
+
+// newRouting converts a topology. It leaves the cluster time unset.
+func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
+	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, Version: topology.Version}
+	for _, descriptor := range topology.Nodes {
+		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
+	}
+	for _, placement := range topology.Shards[1:] {
+		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: placement.NodeIds})
+	}
+	return routing
+}
+
+// findProbeKeys returns a key of each shard. A probe is a linearizable get of it,
+// which only a confirmed leader serves.
+func findProbeKeys(shardCount uint32) [][]byte {
+	keys := make([][]byte, shardCount+1)
+	for candidate, missingCount := uint64(0), shardCount; missingCount > 0; candidate++ {
+		key := strconv.AppendUint([]byte("\x00probe"), candidate, 10)
+		if shard := keyspace.GetShard(keyspace.GetSlot(key), shardCount); keys[shard] == nil {
+			keys[shard] = key
+			missingCount--
+		}
+	}
+	return keys
+}

@@ -1,0 +1,91 @@
+// Package settings sets a command's flags from the environment and from a
+// configuration file. The flags are the only definition of the settings.
+package settings
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	// FileFlag is the name of the flag that holds the configuration file's path.
+	FileFlag = "config"
+
+	variablePrefix = "ONELOG_"
+	// clientVariable configures client commands, and may be set in the same shell.
+	clientVariable = "ONELOG_ENDPOINTS"
+)
+
+// GetVariableName returns the environment variable of a flag.
+func GetVariableName(flagName string) string {
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// Apply sets the flags that the command line has not set, from environment
+// ("NAME=VALUE") and then from the file that FileFlag names. An unknown ONELOG_
+// variable or key is an error.
+func Apply(flags *pflag.FlagSet, environment []string) error {
+	for _, entry := range environment {
+		variable, value, _ := strings.Cut(entry, "=")
+		name, hasPrefix := strings.CutPrefix(variable, variablePrefix)
+		if !hasPrefix || variable == clientVariable {
+			continue
+		}
+		if err := setFlag(flags, strings.ToLower(name), value); err != nil {
+			return fmt.Errorf("environment variable %s: %w", variable, err)
+		}
+	}
+	path := flags.Lookup(FileFlag).Value.String()
+	if path == "" {
+		return nil
+	}
+	if err := applyFile(flags, path); err != nil {
+		return fmt.Errorf("configuration file %s: %w", path, err)
+	}
+	return nil
+}
+
+func applyFile(flags *pflag.FlagSet, path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var values map[string]string
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	if err := decoder.Decode(&values); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
+		return errors.New("expected one YAML document")
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if name == FileFlag {
+			return fmt.Errorf("%s cannot be set in a file", FileFlag)
+		}
+		if err := setFlag(flags, name, values[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setFlag sets a flag unless a source of higher precedence has set it.
+func setFlag(flags *pflag.FlagSet, name, value string) error {
+	flag := flags.Lookup(strings.ReplaceAll(name, "_", "-"))
+	if flag == nil || flag.Name == "help" {
+		return fmt.Errorf("unknown setting %q", name)
+	}
+	if flag.Changed {
+		return nil
+	}
+	return flags.Set(flag.Name, value)
+}
