@@ -203,7 +203,6 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	scratch.record = keyspace.AppendRecord(scratch.record[:0],
 		keyspace.Record{Version: 1, ExpiresAt: e.shardTime + retention, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, response)
-	e.lastVersion = max(e.lastVersion, 1)
 	e.addRecord(task, index, scratch)
 	return response
 }

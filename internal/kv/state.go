@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/memtable"
+	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -55,10 +56,12 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 			continue
 		}
 		record, err := keyspace.DecodeRecord(next.record)
-		if err != nil {
-			return false, fmt.Errorf("decode record in entry: %w", err)
+		if err != nil || len(next.key) <= keyspace.PrefixSize {
+			return false, fmt.Errorf("decode effect with a key of %d bytes: %w", len(next.key), wire.ErrMalformed)
 		}
-		s.lastVersion = max(s.lastVersion, record.Version)
+		if keyspace.Kind(next.key[keyspace.PrefixSize-1]) == keyspace.KindData {
+			s.lastVersion = max(s.lastVersion, record.Version)
+		}
 		s.active.Put(next.key, next.record)
 	}
 	s.sessions.sweepExpired(s.shardTime)

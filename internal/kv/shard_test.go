@@ -1,0 +1,135 @@
+package kv
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/memtable"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// mapEngine stands in for the engine.
+type mapEngine map[string][]byte
+
+func (e mapEngine) Get(key []byte) ([]byte, error) { return e[string(key)], nil }
+
+// boundedView is a mapEngine with the bounds of a scan.
+type boundedView struct {
+	records      mapEngine
+	lower, upper []byte
+}
+
+func (v boundedView) Walk(shardTime uint64, visit func(key, record []byte) bool) error {
+	for _, key := range slices.Sorted(maps.Keys(v.records)) {
+		record, err := keyspace.DecodeRecord(v.records[key])
+		if err != nil {
+			return err
+		}
+		inBounds := key >= string(v.lower) && key < string(v.upper)
+		if inBounds && record.Version != 0 && !record.IsExpired(shardTime) && !visit([]byte(key), v.records[key]) {
+			break
+		}
+	}
+	return nil
+}
+
+// testShard is a leader whose log, engine and timing the test controls.
+type testShard struct {
+	t         require.TestingT
+	state     *State
+	evaluator *Evaluator
+	scratch   Scratch
+	now       uint64
+
+	engine                    mapEngine
+	flushedState, frozenState *nodev1.AppliedState
+	frozen                    *memtable.Table
+	// log holds all entries. The counts are prefixes of it.
+	log                                     [][]byte
+	appliedCount, frozenCount, flushedCount int
+}
+
+func newTestShard(t require.TestingT) *testShard {
+	s := &testShard{t: t, now: 1000, engine: mapEngine{}, flushedState: &nodev1.AppliedState{}}
+	s.restart()
+	return s
+}
+
+func newTask(request *onelogv1.Request) *Task {
+	task := &Task{}
+	task.Initialize(1, request)
+	return task
+}
+
+func (s *testShard) fetch(task *Task) { require.NoError(s.t, task.FetchRecords(s.engine, nil)) }
+
+// execute evaluates a request without applying it.
+func (s *testShard) execute(request *onelogv1.Request) *onelogv1.Response {
+	task := newTask(request)
+	if response := s.evaluator.EvaluateRequest(task, s.now, &s.scratch); response != nil {
+		return response
+	}
+	s.fetch(task)
+	return s.evaluator.EvaluateRequest(task, s.now, &s.scratch)
+}
+
+func (s *testShard) sealEntry() {
+	if s.evaluator.GetEntrySize() > 0 {
+		s.log = append(s.log, s.evaluator.SealEntry())
+	}
+}
+
+func (s *testShard) applyNext() {
+	if s.appliedCount < len(s.log) {
+		_, err := s.state.ApplyEntry(s.log[s.appliedCount])
+		require.NoError(s.t, err)
+		s.evaluator.RetireEntry(s.log[s.appliedCount])
+		s.appliedCount++
+	}
+}
+
+func (s *testShard) applyAll() {
+	for s.sealEntry(); s.appliedCount < len(s.log); {
+		s.applyNext()
+	}
+}
+
+// advanceFlush freezes the memtable, or writes the frozen one.
+func (s *testShard) advanceFlush() {
+	if s.frozen == nil {
+		s.frozenState, s.frozen, s.frozenCount = s.state.Export(), s.state.FreezeMemtable(), s.appliedCount
+		return
+	}
+	for cursor := s.frozen.NewCursor(nil, []byte{0xFF, 0xFF, 0xFF}); cursor.GetCount() > 0; cursor.Advance() {
+		key, value := cursor.GetEntry()
+		s.engine[string(key)] = bytes.Clone(value)
+	}
+	s.flushedState, s.flushedCount, s.frozen = s.frozenState, s.frozenCount, nil
+	s.state.DropFrozen()
+}
+
+func (s *testShard) flushAll() {
+	s.applyAll()
+	if s.frozen != nil {
+		s.advanceFlush()
+	}
+	s.advanceFlush()
+	s.advanceFlush()
+}
+
+// restart recovers from the engine and the sealed entries.
+func (s *testShard) restart() {
+	var err error
+	s.state, err = NewState(s.flushedState)
+	require.NoError(s.t, err)
+	for _, entry := range s.log[s.flushedCount:] {
+		_, err := s.state.ApplyEntry(entry)
+		require.NoError(s.t, err)
+	}
+	s.frozen, s.appliedCount, s.evaluator = nil, len(s.log), NewEvaluator(s.state)
+}
