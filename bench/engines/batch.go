@@ -4,20 +4,23 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
 const (
 	// batchSize is about 1 ms of a node's writes.
-	batchSize     = 32
-	sweepPeriodMs = 1000
+	batchSize      = 32
+	committerCount = 3
+	sweepPeriodMs  = 1000
 )
 
 // batchStore is the conventional design: one Pebble batch holds the writes of
@@ -29,10 +32,13 @@ const (
 // tombstone per token, without the lookup that a product would need to tell
 // whether the key was overwritten, and one range tombstone for the index.
 type batchStore struct {
-	db          *pebble.DB
-	batch       *pebble.Batch
-	keepExpired bool
-	stateKeys   [shardCount][]byte
+	db            *pebble.DB
+	batch         *pebble.Batch
+	batches       chan *pebble.Batch
+	committers    *errgroup.Group
+	commitContext context.Context
+	keepExpired   bool
+	stateKeys     [shardCount][]byte
 	// indexes has the last index of each shard in the batch.
 	indexes    map[int]uint64
 	writeCount int
@@ -75,7 +81,21 @@ func openBatchStore(c config) (*batchStore, error) {
 	for shard := range s.stateKeys {
 		s.stateKeys[shard] = getSpan(shard).StateKey
 	}
+	s.batches = make(chan *pebble.Batch, 16)
+	s.committers, s.commitContext = errgroup.WithContext(context.Background())
+	for range committerCount {
+		s.committers.Go(s.commitBatches)
+	}
 	return s, nil
+}
+
+func (s *batchStore) commitBatches() error {
+	for batch := range s.batches {
+		if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // appendIndexKey uses a slot that no shard of the benchmark has.
@@ -102,9 +122,14 @@ func (s *batchStore) applyWrite(write write, index, shardTime uint64) error {
 	if shardTime >= s.sweptTime+sweepPeriodMs && !s.keepExpired {
 		err = errors.Join(err, s.sweepIndex(shardTime))
 	}
-	err = errors.Join(err, s.batch.Commit(pebble.NoSync))
-	s.batch.Reset()
-	return err
+	// Batches commit concurrently, as those of a node's workers would.
+	select {
+	case s.batches <- s.batch:
+		s.batch = s.db.NewBatch()
+		return err
+	case <-s.commitContext.Done():
+		return context.Cause(s.commitContext)
+	}
 }
 
 func (s *batchStore) sweepIndex(shardTime uint64) error {
@@ -147,12 +172,14 @@ func (s *batchStore) getRecord(key []byte) ([]byte, error) {
 
 func (s *batchStore) getCounters() counters {
 	metrics := s.db.Metrics()
-	result := counters{
+	return counters{
 		wal: metrics.WAL.BytesWritten, flush: metrics.Levels[0].TableBytesFlushed,
 		compaction: metrics.Total().TableBytesCompacted,
 		tableBytes: metrics.Table.Local.LiveSize, level0Depth: uint64(metrics.Levels[0].Sublevels),
 	}
-	return result
 }
 
-func (s *batchStore) close() error { return errors.Join(s.batch.Close(), s.db.Close()) }
+func (s *batchStore) close() error {
+	close(s.batches)
+	return errors.Join(s.committers.Wait(), s.batch.Close(), s.db.Close())
+}

@@ -2,9 +2,11 @@ package engine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +14,10 @@ import (
 
 	"github.com/dorellpay/onelog/internal/disk"
 )
+
+// A MANIFEST record is a sequence of chunks, each with a checksum (4 bytes), a
+// size (2), a type (1) and a payload.
+const chunkHeaderSize = 7
 
 // recoverManifest verifies the current MANIFEST and makes it durable. After a
 // process crash its last record may be in the page cache only. Pebble would
@@ -59,9 +65,6 @@ func verifyManifest(fs disk.FS, directory string) (string, error) {
 // record is synced before the next is written, so only the last can be torn,
 // but Pebble treats any invalid record as the end of the file.
 func checkManifestRecords(data []byte) error {
-	// A chunk is a checksum (4 bytes), a size (2), a type (1) and a payload. It
-	// does not cross a block, and a block's last bytes may be padding.
-	const headerSize, blockSize, fullChunk, firstChunk = 7, 32 << 10, 1, 2
 	reader := record.NewReader(bytes.NewReader(data), 0)
 	validSize := 0
 	for {
@@ -77,14 +80,20 @@ func checkManifestRecords(data []byte) error {
 	if validSize == 0 {
 		return fmt.Errorf("no valid record: %w", disk.ErrCorrupt)
 	}
-	for offset := validSize + headerSize; offset+headerSize <= len(data); offset++ {
-		if chunkType := data[offset+headerSize-1]; chunkType != fullChunk && chunkType != firstChunk {
-			continue
-		}
-		block := data[offset:min(len(data), offset-offset%blockSize+blockSize)]
-		if _, err := record.NewReader(bytes.NewReader(block), 0).Next(); err == nil {
+	for offset := validSize + chunkHeaderSize; offset+chunkHeaderSize <= len(data); offset++ {
+		if isRecordStart(data[offset:]) {
 			return fmt.Errorf("invalid record at offset %d precedes a valid one at %d: %w", validSize, offset, disk.ErrCorrupt)
 		}
 	}
 	return nil
+}
+
+// isRecordStart reports whether data begins with the valid first chunk of a
+// record. Pebble's reader is too slow to try at every offset, because it
+// searches each invalid chunk for a flipped bit.
+func isRecordStart(data []byte) bool {
+	const fullChunk, firstChunk, checksumMask = 1, 2, 0xa282ead8
+	chunkType, end := data[chunkHeaderSize-1], chunkHeaderSize+int(binary.LittleEndian.Uint16(data[4:]))
+	return (chunkType == fullChunk || chunkType == firstChunk) && end <= len(data) &&
+		bits.RotateLeft32(disk.UpdateChecksum(0, data[chunkHeaderSize-1:end]), 17)+checksumMask == binary.LittleEndian.Uint32(data)
 }
