@@ -20,7 +20,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/replica"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -190,19 +189,10 @@ func (n *Node) GetNodeID() uint32 { return n.phase.Load().identity.NodeId }
 
 // GetClusterTime returns the median of the known clocks, in Unix milliseconds.
 func (n *Node) GetClusterTime() uint64 {
-	now := n.config.Clock.GetUnixMilli()
-	s := n.phase.Load().store
-	if s == nil {
-		return uint64(now)
+	if s := n.phase.Load().store; s != nil {
+		return s.transport.GetClusterTime()
 	}
-	elapsed := s.transport.GetElapsedMilli()
-	offsets := []int64{now - elapsed}
-	for _, peer := range s.transport.ListPeers() {
-		if offset, known := peer.GetClockOffset(); known {
-			offsets = append(offsets, offset)
-		}
-	}
-	return uint64(elapsed + replica.SelectMedian(offsets))
+	return uint64(n.config.Clock.GetUnixMilli())
 }
 
 // IsReady reports whether every replica that the node should host has caught up.

@@ -1,6 +1,6 @@
 package replica
 
-import "slices"
+import "github.com/dorellpay/onelog/internal/transport"
 
 // clockRefreshMs is how long an estimate of the voters' clocks is reused.
 const clockRefreshMs = 200
@@ -32,13 +32,7 @@ func (r *Replica) getTime() uint64 {
 		if 2*len(offsets) <= voterCount {
 			return 0
 		}
-		r.clock = shardClock{offset: SelectMedian(offsets), validUntil: elapsed + clockRefreshMs}
+		r.clock = shardClock{offset: transport.SelectMedian(offsets), validUntil: elapsed + clockRefreshMs}
 	}
 	return uint64(max(elapsed+r.clock.offset, 0))
-}
-
-// SelectMedian sorts clock offsets and returns their lower median.
-func SelectMedian(offsets []int64) int64 {
-	slices.Sort(offsets)
-	return offsets[(len(offsets)-1)/2]
 }

@@ -169,3 +169,29 @@ func TestClockJump_ExpiresNothingEarlyOrLate(t *testing.T) {
 		})
 	}
 }
+
+// Only one of three clocks is wrong at a time, but the leader's last sample of
+// the first one is wrong too.
+func TestClockJumps_OfTwoNodesInTurnExpireNothing(t *testing.T) {
+	for name, crashesWhileWrong := range map[string]bool{"corrected": false, "crashed": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount = 3, 3
+			runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+				put := newPut(s.getKey(testedShard, "key"), "value")
+				put.Operations[0].TtlMs = uint64(time.Hour.Milliseconds())
+				s.applyRequest(put)
+				followers[0].clockOffset.Store(int64(24 * time.Hour))
+				time.Sleep(300 * time.Millisecond)
+				if crashesWhileWrong {
+					followers[0].crashProcess(simdisk.PowerLoss)
+				}
+				followers[0].clockOffset.Store(0)
+				time.Sleep(clockSettleTime)
+				followers[1].clockOffset.Store(int64(24 * time.Hour))
+				time.Sleep(time.Second)
+				require.Equal(s.t, "value", s.readValue(put.Operations[0].Key))
+			})
+		})
+	}
+}

@@ -13,6 +13,10 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+// clockSettleTime separates the clock faults of two nodes. It covers the
+// liveness timeout, before which a peer cannot know that a sample is outdated.
+const clockSettleTime = 800 * time.Millisecond
+
 // injection is one occurrence of a fault. Its methods inject a fault, wait for
 // duration, and undo what can be undone.
 type injection struct {
@@ -279,6 +283,7 @@ func (i *injection) jumpClock() {
 	i.target.clockOffset.Store(int64(offset))
 	time.Sleep(i.duration)
 	i.target.clockOffset.Store(0)
+	time.Sleep(clockSettleTime)
 }
 
 func (i *injection) holdFlush() {

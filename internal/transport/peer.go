@@ -145,8 +145,10 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
 		p.seen = seen
 	}
 	p.windowOffset = max(p.windowOffset, offset)
-	if offset > p.clockOffset.Load() {
+	// A clock that was set back counts at once, not after the window.
+	if estimate := p.clockOffset.Load(); offset > estimate || estimate-offset > maxClockDeviationMs {
 		p.clockOffset.Store(offset)
+		p.windowOffset = offset
 	}
 	return true
 }

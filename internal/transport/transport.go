@@ -210,6 +210,7 @@ func (t *Transport) handleTick(tick int64) {
 			peer.rotateClockWindow()
 		}
 	}
+	t.correctClocksOfDownPeers()
 	if tick%persistTicks == 0 {
 		t.persistSightings()
 	}
