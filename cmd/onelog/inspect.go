@@ -14,6 +14,7 @@ import (
 	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/node"
 )
 
 func init() { rootCommand.AddCommand(newInspectCommand()) }
@@ -68,18 +69,18 @@ func inspectDirectory(fs disk.FS, directory string) (*inspectReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(names, func(name string) bool { return name == "identity" || name == "log" || name == "tables" }) {
+	if !slices.ContainsFunc(names, func(name string) bool { return name == "identity" || name == node.LogName || name == node.TablesName }) {
 		return nil, fmt.Errorf("directory %s holds no store", directory)
 	}
-	lock, err := fs.Lock(fs.PathJoin(directory, "LOCK"))
+	lock, err := fs.Lock(fs.PathJoin(directory, node.LockName))
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by a running node, or its LOCK file is not writable: %w", directory, err)
 	}
 	defer lock.Close()
 	report := &inspectReport{Problems: []string{}, Shards: []inspectedShard{}}
 	var logErr, tablesErr error
-	report.Log, logErr = logstore.Inspect(fs, fs.PathJoin(directory, "log"))
-	report.Tables, tablesErr = engine.Inspect(fs, fs.PathJoin(directory, "tables"))
+	report.Log, logErr = logstore.Inspect(fs, fs.PathJoin(directory, node.LogName))
+	report.Tables, tablesErr = engine.Inspect(fs, fs.PathJoin(directory, node.TablesName))
 	_, identityErr := disk.ReadFile(fs, fs.PathJoin(directory, "identity"), 1)
 	_, topologyErr := disk.ReadFile(fs, fs.PathJoin(directory, "topology"), 1)
 	for _, err := range []error{identityErr, topologyErr, logErr, tablesErr} {
@@ -88,6 +89,9 @@ func inspectDirectory(fs disk.FS, directory string) (*inspectReport, error) {
 		} else if err != nil {
 			return nil, err
 		}
+	}
+	if reason, err := disk.ReadFile(fs, fs.PathJoin(directory, "damaged"), 1); !errors.Is(err, os.ErrNotExist) {
+		report.Problems = append(report.Problems, "the node marked its store as damaged: "+string(reason))
 	}
 	if report.Tables != nil {
 		report.Problems = append(report.Problems, report.Tables.Problems...)

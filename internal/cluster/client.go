@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// leaderTimeout bounds the search for a shard's leader.
+	// The search for a shard's leader ends once leaderTimeout has passed since
+	// the first failed pass, and minPassCount passes have failed.
 	leaderTimeout = 15 * time.Second
+	minPassCount  = 5
 	// leaderRetryDelay separates two passes over a shard's nodes.
 	leaderRetryDelay = 200 * time.Millisecond
 )
@@ -86,10 +88,10 @@ func (e PermanentError) Unwrap() error { return e.Err }
 
 // CallLeader calls the nodes of a shard in turn, the preferred leader first,
 // until call succeeds or returns a PermanentError. It follows the shard to other
-// nodes, and gives up 15 seconds after the first pass has failed.
+// nodes, and gives up after about 15 seconds without a leader.
 func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(address string) error) error {
 	var deadline time.Time
-	for {
+	for passCount := 1; ; passCount++ {
 		topology := c.GetTopology()
 		if err := CheckShardID(topology, shardID); err != nil {
 			return err
@@ -118,7 +120,7 @@ func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(addre
 		if err := Sleep(ctx, leaderRetryDelay); err != nil {
 			return err
 		}
-		if time.Now().After(deadline) {
+		if passCount >= minPassCount && time.Now().After(deadline) {
 			return fmt.Errorf("shard %d has no reachable leader: %w", shardID, errors.Join(failures...))
 		}
 		// All of the shard's former nodes may have left the cluster.

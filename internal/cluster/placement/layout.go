@@ -158,14 +158,17 @@ func (l *layout) repairShard(shard, size, zoneLimit int) {
 		return
 	}
 	members = l.extend(members, size, zoneLimit, func(int) bool { return true })
-	// Without enough active nodes, a data shard prefers a draining node to a dead one.
-	for _, state := range []nodev1.NodeDescriptor_State{nodev1.NodeDescriptor_STATE_DRAINING, nodev1.NodeDescriptor_STATE_DEAD} {
+	// Without enough active nodes, a shard prefers a draining node to a dead one,
+	// but no drain waits for replicas beyond the replica count.
+	keep := func(state nodev1.NodeDescriptor_State, limit int) {
 		for _, node := range previous {
-			if len(members) < size && l.nodes[node].State == state && (shard > 0 || state == nodev1.NodeDescriptor_STATE_DEAD) {
+			if len(members) < limit && l.nodes[node].State == state {
 				members = append(members, node)
 			}
 		}
 	}
+	keep(nodev1.NodeDescriptor_STATE_DRAINING, min(size, l.replicaCount))
+	keep(nodev1.NodeDescriptor_STATE_DEAD, size)
 	if len(members) > 0 && !isSameSet(members, previous) {
 		l.setMembers(shard, members)
 	}
@@ -207,6 +210,55 @@ func (l *layout) balanceReplicas() {
 			}
 		}
 	}
+	// Each shift lowers the sum of squared surpluses, so this terminates.
+	for shifted := true; shifted; {
+		shifted = false
+		for node := range l.nodes {
+			shifted = l.isActive(node) && l.shiftReplica(node, order) || shifted
+		}
+	}
+}
+
+// shiftReplica handles what zone limits keep direct moves from balancing. It
+// finds the shortest chain of moves, each of another shard, from source to a
+// less loaded node, one of which is outside its quota, and applies it.
+func (l *layout) shiftReplica(source int, order []int) bool {
+	isSink := func(node int) bool {
+		return l.isActive(node) && l.getSurplus(source)-l.getSurplus(node) > 1+epsilon &&
+			(l.load[source] > l.getCeiling(source) || l.load[node] < l.getFloor(node))
+	}
+	hasSink := false
+	for node := range l.nodes {
+		hasSink = hasSink || isSink(node)
+	}
+	type move struct {
+		shard   int
+		members []int
+	}
+	chains := map[int][]move{source: nil}
+	for queue := []int{source}; hasSink && len(queue) > 0; queue = queue[1:] {
+		chain := chains[queue[0]]
+		for _, shard := range order {
+			index := slices.Index(l.shards[shard], queue[0])
+			if index < 0 || slices.ContainsFunc(chain, func(m move) bool { return m.shard == shard }) {
+				continue
+			}
+			others := slices.Clip(slices.Delete(slices.Clone(l.shards[shard]), index, index+1))
+			for node := range l.nodes {
+				if _, reached := chains[node]; reached || !l.isActive(node) || !l.canAdd(others, node, l.zoneLimit) {
+					continue
+				}
+				chains[node], queue = append(slices.Clip(chain), move{shard, append(others, node)}), append(queue, node)
+				if isSink(node) {
+					for _, m := range chains[node] {
+						l.setMembers(m.shard, m.members)
+					}
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // finish places the metadata group, picks leaders and returns the placements.

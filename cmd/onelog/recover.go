@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+func init() { rootCommand.AddCommand(newRecoverCommand()) }
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Restart shards that have lost their majority for good",
+		Long: `Give each shard without a majority a new membership, from its most recent surviving replica.
+Acknowledged writes that this replica has not applied are lost. Without --accept-data-loss,
+the command only shows what it would do.
+
+A node named in --lost-nodes must never start again with its old data directory.
+Each surviving replica passes through a temporary file under TMPDIR.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	set := command.Flags()
+	lostNodes := set.StringSlice("lost-nodes", nil, "IDs of the unreachable nodes whose data is gone")
+	backupPath := set.String("backup", "", "backup directory, for shards without a surviving replica")
+	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		lostNodeIDs, err := parseIDs("node", *lostNodes)
+		if err != nil {
+			return err
+		}
+		var backupDirectory *backup.Directory
+		if *backupPath != "" {
+			backupDirectory = &backup.Directory{FS: disk.NewOS(), Path: *backupPath}
+		}
+		admin, err := connectAdmin(command, flags)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		recovery, err := backup.PlanRecovery(command.Context(), admin, lostNodeIDs, backupDirectory)
+		if err != nil {
+			return err
+		}
+		if *acceptsLoss {
+			if err := executeRecovery(command, admin, recovery); err != nil {
+				return err
+			}
+		}
+		if err := printRecovery(command, flags, recovery); err != nil {
+			return err
+		}
+		if !*acceptsLoss && len(recovery.Shards) > 0 {
+			return fmt.Errorf("nothing was changed: add --accept-data-loss to recover %d shards", len(recovery.Shards))
+		}
+		return nil
+	}
+	return command
+}
+
+func executeRecovery(command *cobra.Command, admin *cluster.Client, recovery *backup.Recovery) error {
+	scratch, err := os.MkdirTemp("", "onelog-recover-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	return recovery.Execute(command.Context(), admin, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "recovered"))
+}
+
+func printRecovery(command *cobra.Command, flags *clientFlags, recovery *backup.Recovery) error {
+	if flags.json {
+		return printJSON(command.OutOrStdout(), recovery)
+	}
+	table := newTable(command.OutOrStdout())
+	if len(recovery.Shards) == 0 {
+		fmt.Fprintln(table, "Every shard has a majority.")
+	} else {
+		fmt.Fprintln(table, "SHARD\tSOURCE\tLAST INDEX KEPT\tNEW VOTERS")
+	}
+	for _, shard := range recovery.Shards {
+		source := string(shard.Source)
+		if shard.SourceNodeID != 0 {
+			source += fmt.Sprintf(" on node %d", shard.SourceNodeID)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", shard.ShardID, source, shard.Index, formatIDs(shard.NodeIDs))
+	}
+	return table.Flush()
+}

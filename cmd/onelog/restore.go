@@ -1,0 +1,35 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+func init() { rootCommand.AddCommand(newRestoreCommand()) }
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY [ADDRESS...]",
+		Short: "Build a new cluster from a backup",
+		Long: `Verify a whole backup, then build a new cluster from it, in place of init.
+The nodes at the given client addresses (default: --endpoints) must be running and empty.
+Their number may differ from the old cluster's; the shard count is that of the backup.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := addClientFlags(command)
+	options := backup.RestoreOptions{OnVerify: newShardProgress(command, "verified"), OnInstall: newShardProgress(command, "restored")}
+	command.Flags().IntVar(&options.Cluster.ReplicaCount, "replicas", 0, "replicas per shard; 0 means as in the backup")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.Cluster.Addresses, options.Cluster.Dial, err = getNewNodes(command, flags, arguments[1:]); err != nil {
+			return err
+		}
+		topology, err := backup.Restore(command.Context(), backup.Directory{FS: disk.NewOS(), Path: arguments[0]}, options)
+		if err != nil {
+			return err
+		}
+		return printNewCluster(command, flags, "Restored", topology)
+	}
+	return command
+}

@@ -1,0 +1,122 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// versionGap separates the record versions after a restore from those of
+	// lost writes, so that a condition on such a version cannot hold by accident.
+	versionGap = 1 << 40
+	// An installation is attempted for about half a minute.
+	maxInstallAttempts = 30
+	installRetryDelay  = time.Second
+)
+
+// installation creates the first replicas of a shard from a file.
+type installation struct {
+	connections *cluster.Connections
+	topology    *nodev1.Topology
+	shardID     uint32
+	membership  *nodev1.Membership
+	// source is not read for the metadata group, which starts empty and takes
+	// its plan from the topology.
+	source Directory
+}
+
+// createMembership returns voters on the nodes, with IDs from firstID.
+func createMembership(topology *nodev1.Topology, nodeIDs []uint32, firstID uint64) *nodev1.Membership {
+	membership := &nodev1.Membership{Version: firstID, NextReplicaId: firstID}
+	for _, nodeID := range nodeIDs {
+		storeID := planner.FindNode(topology, nodeID).StoreId
+		membership.Members = append(membership.Members, &nodev1.Member{ReplicaId: membership.NextReplicaId, NodeId: nodeID, StoreId: storeID})
+		membership.NextReplicaId++
+	}
+	return membership
+}
+
+// run installs all members. Each has a stream of its own, because one stream to
+// all would hold one node's admission while it waits for another's.
+func (i installation) run(ctx context.Context) error {
+	return cluster.RunAll(len(i.membership.Members), func(index int) error {
+		member := i.membership.Members[index]
+		node := i.connections.GetNode(planner.FindNode(i.topology, member.NodeId).ClientAddress)
+		for attempt := 1; ; attempt++ {
+			err := i.sendSnapshot(ctx, node, member)
+			if err == nil || i.isInstalled(ctx, node, member) {
+				return nil
+			}
+			if attempt == maxInstallAttempts || cluster.Sleep(ctx, installRetryDelay) != nil {
+				return fmt.Errorf("install shard %d on node %d: %w", i.shardID, member.NodeId, err)
+			}
+		}
+	})
+}
+
+// isInstalled resolves an attempt whose reply was lost.
+func (i installation) isInstalled(ctx context.Context, node nodev1.NodeClient, member *nodev1.Member) bool {
+	ctx, cancel := context.WithTimeout(ctx, installRetryDelay)
+	defer cancel()
+	status, _ := node.GetStatus(ctx, &nodev1.GetStatusRequest{})
+	for _, replica := range status.GetReplicas() {
+		if replica.ShardId == i.shardID && replica.ReplicaId == member.ReplicaId {
+			return status.Node.GetStoreId() == member.StoreId
+		}
+	}
+	return false
+}
+
+func (i installation) sendSnapshot(ctx context.Context, node nodev1.NodeClient, member *nodev1.Member) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(stallTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := node.InstallSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	send := func(chunk *nodev1.SnapshotChunk) error {
+		watchdog.Reset(stallTimeout)
+		err := stream.Send(chunk)
+		if errors.Is(err, io.EOF) {
+			_, err = stream.Recv() // The cause is the stream's status.
+		}
+		return err
+	}
+	target := &nodev1.SnapshotTarget{ClusterId: i.topology.ClusterId, StoreId: member.StoreId, ShardId: i.shardID, ReplicaId: member.ReplicaId, Bootstrap: true}
+	if err := send(&nodev1.SnapshotChunk{Target: target}); err != nil {
+		return err
+	}
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	if err := errors.Join(i.writeSnapshot(ctx, send), stream.CloseSend()); err != nil {
+		return err
+	}
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
+		return errors.Join(errors.New("the node did not confirm the snapshot"), err)
+	}
+	return nil
+}
+
+func (i installation) writeSnapshot(ctx context.Context, send func(*nodev1.SnapshotChunk) error) error {
+	if i.shardID == keyspace.MetadataShard {
+		return snapshot.WriteEmpty(&nodev1.AppliedState{Index: 1, Term: 1, Membership: i.membership}, send)
+	}
+	return readShardFile(i.source, i.shardID, io.Discard, func(receive receiveFunc) error {
+		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
+			state.Membership = i.membership
+			state.LastVersion += versionGap
+		}, send)
+	})
+}

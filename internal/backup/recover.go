@@ -1,0 +1,195 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// membershipGap exceeds the membership changes that a lost majority can have
+// committed without a survivor.
+const membershipGap = 1 << 16
+
+// Source is where a recovered shard's data comes from.
+type Source string
+
+// The sources.
+const (
+	SourceReplica Source = "replica"
+	SourceBackup  Source = "backup"
+	// SourceTopology is for the metadata group, which needs no other data.
+	SourceTopology Source = "topology"
+)
+
+// ShardRecovery describes the recovery of one shard.
+type ShardRecovery struct {
+	ShardID uint32 `json:"shard_id"`
+	Source  Source `json:"source"`
+	// SourceNodeID has the surviving replica.
+	SourceNodeID uint32 `json:"source_node_id,omitempty"`
+	// Index is the last log entry that is kept.
+	Index uint64 `json:"index"`
+	// NodeIDs are the voters of the new membership.
+	NodeIDs []uint32 `json:"node_ids"`
+
+	firstReplicaID uint64
+}
+
+// Recovery gives new memberships to shards that lost their majority for good.
+type Recovery struct {
+	Shards []ShardRecovery `json:"shards"`
+
+	survey *cluster.Survey
+	backup *Directory
+}
+
+// PlanRecovery finds the shards without a majority of running voters. It changes
+// nothing. An unreachable voter must be on one of lostNodeIDs. backup may be
+// nil, and is used only for shards without any surviving replica.
+func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uint32, backup *Directory) (*Recovery, error) {
+	survey := client.TakeSurvey(ctx)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	for _, nodeID := range lostNodeIDs {
+		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil {
+			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
+		} else if planner.IsServing(descriptor, survey.Statuses[nodeID]) {
+			return nil, fmt.Errorf("node %d is named as lost, but is running", nodeID)
+		}
+	}
+	manifest, err := loadRecoveryManifest(survey.Topology, backup)
+	if err != nil {
+		return nil, err
+	}
+	recovery := &Recovery{Shards: []ShardRecovery{}, survey: survey, backup: backup}
+	for index := range survey.Shards {
+		shardID, report := uint32(index), &survey.Shards[index]
+		if planner.HasMajority(report.Membership, func(member *nodev1.Member) bool { return report.FindReplica(member) != nil }) {
+			continue
+		}
+		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
+			return nil, err
+		}
+		shard := ShardRecovery{ShardID: shardID, NodeIDs: chooseNodes(survey, shardID)}
+		// The time covers a shard whose memberships have all been lost.
+		shard.firstReplicaID = max(max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId())+membershipGap, uint64(time.Now().Unix()))
+		switch {
+		case len(shard.NodeIDs) == 0:
+			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
+		case shardID == keyspace.MetadataShard:
+			shard.Source = SourceTopology
+		case len(report.Replicas) > 0:
+			survivor := slices.MaxFunc(report.Replicas, func(a, b planner.Replica) int { return cmp.Compare(a.Status.AppliedIndex, b.Status.AppliedIndex) })
+			shard.Source, shard.SourceNodeID, shard.Index = SourceReplica, survivor.NodeID, survivor.Status.AppliedIndex
+		case manifest == nil:
+			return nil, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
+		default:
+			if err := verifyShardFile(ctx, *backup, manifest.Shards[shardID-1]); err != nil {
+				return nil, err
+			}
+			shard.Source, shard.Index = SourceBackup, manifest.Shards[shardID-1].Index
+		}
+		recovery.Shards = append(recovery.Shards, shard)
+	}
+	return recovery, nil
+}
+
+func loadRecoveryManifest(topology *nodev1.Topology, backup *Directory) (*Manifest, error) {
+	if backup == nil {
+		return nil, nil
+	}
+	manifest, err := readManifest(*backup)
+	if err == nil && (manifest.ClusterName != topology.ClusterName || len(manifest.Shards) != len(topology.Shards)-1) {
+		return nil, fmt.Errorf("backup is of cluster %q with %d shards, expected %q with %d",
+			manifest.ClusterName, len(manifest.Shards), topology.ClusterName, len(topology.Shards)-1)
+	}
+	return manifest, err
+}
+
+// checkNodesAreLost refuses while a node that may hold the shard could return.
+func checkNodesAreLost(survey *cluster.Survey, shardID uint32, lostNodeIDs []uint32) error {
+	nodeIDs := slices.Clone(survey.Topology.Shards[shardID].NodeIds)
+	for _, member := range survey.Shards[shardID].Membership.GetMembers() {
+		nodeIDs = append(nodeIDs, member.NodeId)
+	}
+	for _, nodeID := range nodeIDs {
+		status := survey.Statuses[nodeID]
+		mayReturn := survey.Failures[nodeID] != nil || status.GetState() == nodev1.NodeStatus_STATE_STARTING
+		if mayReturn && !slices.Contains(lostNodeIDs, nodeID) {
+			return fmt.Errorf("shard %d has no majority, and its node %d is not running: start that node, or name it as lost", shardID, nodeID)
+		}
+	}
+	return nil
+}
+
+// chooseNodes returns the running nodes of the shard's placement, or else of
+// the whole cluster. The controller completes the membership.
+func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
+	var running []uint32
+	for _, descriptor := range survey.Topology.Nodes {
+		if planner.IsServing(descriptor, survey.Statuses[descriptor.Id]) {
+			running = append(running, descriptor.Id)
+		}
+	}
+	placed := survey.Topology.Shards[shardID].NodeIds
+	chosen := slices.DeleteFunc(slices.Clone(placed), func(nodeID uint32) bool { return !slices.Contains(running, nodeID) })
+	if len(chosen) == 0 {
+		for offset := range min(len(placed), len(running)) {
+			chosen = append(chosen, running[(int(shardID)+offset)%len(running)])
+		}
+	}
+	return chosen
+}
+
+// Execute replaces the replicas of the planned shards. It stores surviving
+// replicas in scratch while it installs them. Each installation is atomic, so
+// an interrupted recovery loses nothing more and can be planned again.
+func (r *Recovery) Execute(ctx context.Context, client *cluster.Client, scratch Directory, onProgress cluster.ProgressFunc) error {
+	shards := make(map[uint32]ShardRecovery)
+	var shardIDs []uint32
+	for _, shard := range r.Shards {
+		shards[shard.ShardID], shardIDs = shard, append(shardIDs, shard.ShardID)
+	}
+	getNodeIDs := func(shardID uint32) []uint32 { return shards[shardID].NodeIDs }
+	return cluster.ForEachShard(ctx, shardIDs, getNodeIDs, installsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
+		if err := r.recoverShard(ctx, client, shards[shardID], scratch); err != nil {
+			return fmt.Errorf("recover shard %d: %w", shardID, err)
+		}
+		return nil
+	})
+}
+
+func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, shard ShardRecovery, source Directory) error {
+	topology := r.survey.Topology
+	// A new metadata group takes its plan from the topology of whichever node leads it.
+	for _, nodeID := range shard.NodeIDs {
+		setCtx, cancel := context.WithTimeout(ctx, stallTimeout)
+		_, err := client.GetNode(r.survey.GetAddress(nodeID)).SetTopology(setCtx, topology)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	switch shard.Source {
+	case SourceBackup:
+		source = *r.backup
+	case SourceReplica:
+		node, request := client.GetNode(r.survey.GetAddress(shard.SourceNodeID)), &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true}
+		if err := readShard(ctx, node, request, func(receive receiveFunc) error {
+			_, err := writeShardFile(ctx, source, shard.ShardID, receive)
+			return err
+		}); err != nil {
+			return err
+		}
+		defer func() { _ = source.FS.Remove(source.getShardPath(shard.ShardID)) }()
+	}
+	return installation{client.Connections, topology, shard.ShardID, createMembership(topology, shard.NodeIDs, shard.firstReplicaID), source}.run(ctx)
+}

@@ -1,0 +1,365 @@
+package planner
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const modelReplacementDelay = 20 * time.Second
+
+type modelNode struct {
+	descriptor      *nodev1.NodeDescriptor
+	state           nodev1.NodeStatus_State
+	clusterID       uint64
+	isDown          bool
+	topologyVersion uint64
+	replicas        map[uint32]*modelReplica
+}
+
+type modelReplica struct {
+	id, term   uint64
+	isLeader   bool
+	membership *nodev1.Membership
+}
+
+type modelShard struct {
+	membership *nodev1.Membership
+	term       uint64
+	leaderID   uint32
+}
+
+// model is a cluster that follows the contract of the Node service, and fails
+// the test if an action breaks a safety rule.
+type model struct {
+	t           require.TestingT
+	now         time.Time
+	plan        *adminv1.Plan
+	nodes       map[uint32]*modelNode
+	shards      []modelShard
+	lastStoreID uint64
+	// holdsSnapshots keeps learners empty.
+	holdsSnapshots bool
+	actionCounts   map[Kind]int
+	pollBytes      int
+}
+
+func newModel(t require.TestingT, nodeCount, shardCount, replicaCount int) *model {
+	m := &model{t: t, now: time.Unix(1, 0), nodes: make(map[uint32]*modelNode), actionCounts: make(map[Kind]int)}
+	m.plan = &adminv1.Plan{Topology: &nodev1.Topology{ClusterId: 7, ClusterName: "model", Version: BootstrapVersion, ReplicaCount: uint32(replicaCount), NextNodeId: 1}}
+	topology := m.plan.Topology
+	for range nodeCount {
+		m.appendNode(topology)
+	}
+	var err error
+	topology.Shards, err = placement.Create(topology.Nodes, placement.Options{ShardCount: shardCount, ReplicaCount: replicaCount})
+	require.NoError(t, err)
+	for _, placed := range topology.Shards {
+		membership := &nodev1.Membership{Version: 1, NextReplicaId: uint64(len(placed.NodeIds)) + 1}
+		for index, nodeID := range placed.NodeIds {
+			membership.Members = append(membership.Members, &nodev1.Member{ReplicaId: uint64(index) + 1, NodeId: nodeID, StoreId: m.nodes[nodeID].descriptor.StoreId})
+		}
+		m.shards = append(m.shards, modelShard{membership: membership})
+	}
+	for _, descriptor := range topology.Nodes {
+		m.joinNode(m.nodes[descriptor.Id], topology)
+	}
+	m.advanceShards()
+	return m
+}
+
+func (m *model) appendNode(topology *nodev1.Topology) {
+	id := topology.NextNodeId
+	topology.NextNodeId++
+	host := fmt.Sprintf("node%03d.onelog.example.com", id)
+	m.nodes[id] = &modelNode{descriptor: &nodev1.NodeDescriptor{
+		Id: id, Zone: fmt.Sprint("zone", id%5), ClientAddress: host + ":7401", HttpAddress: host + ":7402", PeerAddress: host + ":7403",
+	}}
+	m.wipeNode(id)
+	topology.Nodes = append(topology.Nodes, m.nodes[id].descriptor)
+}
+
+func (m *model) joinNode(node *modelNode, topology *nodev1.Topology) {
+	node.state, node.clusterID, node.topologyVersion = nodev1.NodeStatus_STATE_ACTIVE, topology.ClusterId, topology.Version
+	for id, placed := range topology.Shards {
+		if index := slices.Index(placed.NodeIds, node.descriptor.Id); index >= 0 && topology.Version == BootstrapVersion {
+			node.replicas[uint32(id)] = &modelReplica{id: uint64(index) + 1}
+		}
+	}
+}
+
+func (m *model) wipeNode(id uint32) {
+	m.lastStoreID++
+	descriptor := m.nodes[id].descriptor.CloneVT()
+	descriptor.StoreId = m.lastStoreID
+	m.nodes[id] = &modelNode{descriptor: descriptor, isDown: m.nodes[id].isDown, replicas: make(map[uint32]*modelReplica)}
+}
+
+// editNodes changes the plan as the Admin service does.
+func (m *model) editNodes(edit func(*nodev1.Topology)) {
+	m.plan = m.plan.CloneVT()
+	m.plan.Topology.Version++
+	edit(m.plan.Topology)
+	Retarget(m.plan)
+}
+
+func (m *model) isRunning(member *nodev1.Member) bool {
+	node := m.nodes[member.NodeId]
+	return !node.isDown && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId && node.clusterID == m.plan.Topology.ClusterId
+}
+
+// findLiveReplica returns the replica of a member that takes part in Raft, or nil.
+func (m *model) findLiveReplica(shardID uint32, member *nodev1.Member) *modelReplica {
+	if member != nil && m.isRunning(member) {
+		if replica := m.nodes[member.NodeId].replicas[shardID]; replica != nil && replica.id == member.ReplicaId {
+			return replica
+		}
+	}
+	return nil
+}
+
+func (m *model) hasLiveMajority(shardID uint32, membership *nodev1.Membership) bool {
+	return HasMajority(membership, func(member *nodev1.Member) bool { return m.findLiveReplica(shardID, member) != nil })
+}
+
+func (m *model) advanceShards() {
+	for id := range m.shards {
+		m.advanceShard(uint32(id))
+	}
+}
+
+// advanceShard elects a leader, sends snapshots and replicates the membership.
+func (m *model) advanceShard(id uint32) {
+	shard := &m.shards[id]
+	if !m.hasLiveMajority(id, shard.membership) {
+		shard.leaderID = 0
+		return
+	}
+	for _, nodeID := range m.plan.Topology.Shards[id].NodeIds {
+		m.electIfLeaderless(id, FindMember(shard.membership, nodeID))
+	}
+	for _, member := range shard.membership.Members {
+		m.electIfLeaderless(id, member)
+	}
+	for _, member := range shard.membership.Members {
+		if replicas := m.nodes[member.NodeId].replicas; member.Learner && m.isRunning(member) && replicas[id] == nil && !m.holdsSnapshots {
+			replicas[id] = &modelReplica{id: member.ReplicaId}
+		}
+		if replica := m.findLiveReplica(id, member); replica != nil {
+			replica.term, replica.membership, replica.isLeader = shard.term, shard.membership, member.NodeId == shard.leaderID
+		}
+	}
+}
+
+func (m *model) electIfLeaderless(id uint32, candidate *nodev1.Member) {
+	shard := &m.shards[id]
+	if m.findLiveReplica(id, FindMember(shard.membership, shard.leaderID)) == nil && m.findLiveReplica(id, candidate) != nil && !candidate.Learner {
+		shard.leaderID = candidate.NodeId
+		shard.term++
+	}
+}
+
+func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
+	node := m.nodes[poll.Node.Id]
+	if node.isDown {
+		return nil
+	}
+	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
+	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
+		for _, id := range slices.Sorted(maps.Keys(node.replicas)) {
+			replica := node.replicas[id]
+			status.Replicas = append(status.Replicas, &nodev1.ReplicaStatus{
+				ShardId: id, ReplicaId: replica.id, Term: replica.term, IsLeader: replica.isLeader, Membership: replica.membership,
+				LastIndex: 1 << 30, AppliedIndex: 1 << 30, FlushedIndex: 1 << 30, CaughtUp: true,
+			})
+		}
+	}
+	m.pollBytes += status.SizeVT()
+	return status
+}
+
+// executeAction returns the reply of a membership change, and whether the call succeeded.
+func (m *model) executeAction(action Action) (membership *nodev1.Membership, succeeded bool) {
+	node := m.nodes[action.Recipient.Id]
+	if node.isDown {
+		return nil, false
+	}
+	require.Contains(m.t, []uint64{0, m.plan.Topology.ClusterId}, node.clusterID, "%s was sent to another cluster", action.Kind)
+	if action.Kind.IsNodeAction() {
+		succeeded = m.executeNodeAction(node, action)
+	} else {
+		succeeded = node.state == nodev1.NodeStatus_STATE_ACTIVE && m.executeShardAction(node, action)
+		m.advanceShard(action.ShardID)
+		membership = m.shards[action.ShardID].membership
+	}
+	if succeeded {
+		m.actionCounts[action.Kind]++
+	}
+	return membership, succeeded
+}
+
+func (m *model) executeNodeAction(node *modelNode, action Action) bool {
+	require.LessOrEqual(m.t, action.Topology.Version, m.plan.Topology.Version, "uncommitted topology")
+	switch {
+	case action.Kind == Join && node.state == nodev1.NodeStatus_STATE_EMPTY && FindNode(action.Topology, action.NodeID).StoreId == node.descriptor.StoreId:
+		m.joinNode(node, action.Topology)
+	case action.Kind == SetTopology && node.state == nodev1.NodeStatus_STATE_ACTIVE:
+		node.topologyVersion = max(node.topologyVersion, action.Topology.Version)
+	case action.Kind == EraseStore && node.state == nodev1.NodeStatus_STATE_DAMAGED && action.StoreID == node.descriptor.StoreId:
+		for id, shard := range m.shards {
+			member := FindMember(shard.membership, action.NodeID)
+			require.False(m.t, member != nil && !member.Learner, "store of node %d was erased while it is a voter of shard %d", action.NodeID, id)
+		}
+		m.wipeNode(action.NodeID)
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *model) executeShardAction(node *modelNode, action Action) bool {
+	id, shard := action.ShardID, &m.shards[action.ShardID]
+	member := FindMember(shard.membership, action.NodeID)
+	if action.Kind == EraseReplica {
+		replica := node.replicas[id]
+		if replica != nil && replica.id < action.Membership.NextReplicaId && FindMember(action.Membership, action.NodeID).GetReplicaId() != replica.id {
+			require.NotEqual(m.t, replica.id, member.GetReplicaId(), "member of shard %d was erased", id)
+			delete(node.replicas, id)
+		}
+		return true
+	}
+	if m.advanceShard(id); shard.leaderID != action.Recipient.Id {
+		return false
+	}
+	if action.Kind == TransferLeadership {
+		if m.findLiveReplica(id, member) == nil || member.Learner {
+			return false
+		}
+		shard.leaderID = action.NodeID
+		shard.term++
+		return true
+	}
+	if action.Membership.Version != shard.membership.Version || (member == nil) != (action.Kind == AddLearner) {
+		return false
+	}
+	next := shard.membership.CloneVT()
+	next.Version++
+	switch action.Kind {
+	case AddLearner:
+		next.Members = append(next.Members, &nodev1.Member{ReplicaId: next.NextReplicaId, NodeId: action.NodeID, StoreId: action.StoreID, Learner: true})
+		next.NextReplicaId++
+	case Promote:
+		if m.findLiveReplica(id, member) == nil {
+			return false
+		}
+		FindMember(next, action.NodeID).Learner = false
+	default:
+		next.Members = slices.DeleteFunc(next.Members, func(other *nodev1.Member) bool { return other.NodeId == action.NodeID })
+		if action.NodeID == shard.leaderID || !m.hasLiveMajority(id, next) {
+			return false
+		}
+		m.checkRemoval(id, member, next)
+	}
+	shard.membership = next
+	return true
+}
+
+// checkRemoval requires that a voter with intact data leaves a full set of voters.
+func (m *model) checkRemoval(id uint32, removed *nodev1.Member, next *nodev1.Membership) {
+	node := m.nodes[removed.NodeId]
+	if removed.Learner || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
+		return
+	}
+	voters := slices.DeleteFunc(slices.Clone(next.Members), func(member *nodev1.Member) bool { return member.Learner })
+	require.GreaterOrEqual(m.t, len(voters), min(int(m.plan.Topology.ReplicaCount), placement.MetadataReplicaCount), "voters of shard %d", id)
+}
+
+// startPolls answers a planner's polls with the present state.
+func (m *model) startPolls(planner *Planner) []Poll {
+	polls := planner.StartRound()
+	for index := range polls {
+		polls[index].Status = m.getStatus(polls[index])
+	}
+	return polls
+}
+
+// finishPolls reads and commits the plan as the reconciler does.
+func (m *model) finishPolls(planner *Planner, polls []Poll) {
+	planner.Update(m.plan, polls, m.now)
+	if proposed := planner.ProposePlan(m.now); proposed != nil {
+		m.plan = proposed
+		planner.Update(proposed, nil, m.now)
+	}
+}
+
+// runRound runs one second with at most waveCount sequential steps per shard.
+func (m *model) runRound(planner *Planner, waveCount int) {
+	m.now = m.now.Add(time.Second)
+	m.advanceShards()
+	m.finishPolls(planner, m.startPolls(planner))
+	for range waveCount {
+		actions := planner.StartActions()
+		if len(actions) == 0 {
+			return
+		}
+		for _, action := range actions {
+			membership, succeeded := m.executeAction(action)
+			planner.FinishAction(action, membership, succeeded)
+		}
+	}
+}
+
+// findDifference describes one way in which the cluster differs from its plan.
+func (m *model) findDifference() string {
+	if len(m.plan.Targets) > 0 {
+		return fmt.Sprintf("%d moves are pending", len(m.plan.Targets))
+	}
+	for id, shard := range m.shards {
+		placed := m.plan.Topology.Shards[id].NodeIds
+		for _, member := range shard.membership.Members {
+			if len(placed) != len(shard.membership.Members) || !slices.Contains(placed, member.NodeId) || member.Learner || m.findLiveReplica(uint32(id), member) == nil {
+				return fmt.Sprintf("shard %d has membership %v, expected running voters on %v", id, shard.membership, placed)
+			}
+		}
+	}
+	for _, descriptor := range m.plan.Topology.Nodes {
+		node := m.nodes[descriptor.Id]
+		if node.isDown {
+			continue
+		}
+		if node.state != nodev1.NodeStatus_STATE_ACTIVE || node.topologyVersion != m.plan.Topology.Version || descriptor.State == nodev1.NodeDescriptor_STATE_DEAD {
+			return fmt.Sprintf("node %d is %s and %s with topology version %d", descriptor.Id, node.state, descriptor.State, node.topologyVersion)
+		}
+		for id, replica := range node.replicas {
+			if FindMember(m.shards[id].membership, descriptor.Id).GetReplicaId() != replica.id {
+				return fmt.Sprintf("node %d keeps a removed replica of shard %d", descriptor.Id, id)
+			}
+		}
+	}
+	return ""
+}
+
+// converge returns the number of rounds until the cluster matches its plan.
+func (m *model) converge(planner *Planner, maxRoundCount int) int {
+	for count := 1; count <= maxRoundCount; count++ {
+		if m.runRound(planner, 200); m.findDifference() == "" {
+			return count
+		}
+	}
+	require.Empty(m.t, m.findDifference(), "after %d rounds", maxRoundCount)
+	return 0
+}
+
+// startPlanner returns a planner that has seen the settled cluster.
+func (m *model) startPlanner() *Planner {
+	planner := New(m.plan, modelReplacementDelay)
+	m.converge(planner, 1)
+	return planner
+}

@@ -1,0 +1,302 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func TestPlanner_DoesNothingAndPollsLightlyWhenSettled(t *testing.T) {
+	m := newModel(t, 10, 40, 5)
+	planner, plan := m.startPlanner(), m.plan
+	fullCount := 0
+	for range 2 * fullPollRounds {
+		polls := m.startPolls(planner)
+		if !polls[0].OmitReplicas {
+			fullCount++
+		}
+		m.finishPolls(planner, polls)
+		require.Empty(t, planner.StartActions())
+	}
+	require.Same(t, plan, m.plan)
+	require.LessOrEqual(t, fullCount, 3)
+}
+
+func TestPlanner_RebuildsWipedNodeWithoutWaitingForPolls(t *testing.T) {
+	m := newModel(t, 45, 1500, 5)
+	planner := m.startPlanner()
+	replicaCount := len(m.nodes[1].replicas)
+	m.wipeNode(1)
+	require.LessOrEqual(t, m.converge(planner, 10), 3)
+	require.Equal(t, replicaCount, m.actionCounts[AddLearner])
+	require.Equal(t, 1, m.actionCounts[Join])
+}
+
+func TestPlanner_BoundsLearnersPerNode(t *testing.T) {
+	m := newModel(t, 5, 100, 5)
+	planner := m.startPlanner()
+	m.wipeNode(2)
+	m.holdsSnapshots = true
+	for range 5 {
+		m.runRound(planner, 20)
+	}
+	require.Equal(t, MaxLearnersPerNode, m.actionCounts[AddLearner])
+}
+
+func TestPlanner_ErasesDamagedStoreOnlyAfterEveryRemoval(t *testing.T) {
+	m := newModel(t, 10, 20, 5)
+	planner := m.startPlanner()
+	shard := m.plan.Topology.Shards[1].NodeIds
+	m.nodes[shard[0]].state = nodev1.NodeStatus_STATE_DAMAGED
+	m.nodes[shard[1]].isDown, m.nodes[shard[2]].isDown = true, true
+	for range 10 {
+		m.runRound(planner, 20)
+	}
+	require.Zero(t, m.actionCounts[EraseStore])
+	m.nodes[shard[1]].isDown, m.nodes[shard[2]].isDown = false, false
+	m.converge(planner, 10)
+	require.Equal(t, 1, m.actionCounts[EraseStore])
+}
+
+func TestPlanner_KeepsDamagedStoreWhileOnlyStaleStatusExcludesIt(t *testing.T) {
+	for name, editStatus := range map[string]func(replica *nodev1.ReplicaStatus){
+		"deposed leader": func(replica *nodev1.ReplicaStatus) {
+			if !replica.IsLeader {
+				replica.Term++
+			}
+		},
+		"leader with unapplied entries": func(replica *nodev1.ReplicaStatus) { replica.AppliedIndex-- },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 15, 1, 5)
+			planner := m.startPlanner()
+			for _, node := range m.nodes {
+				if len(node.replicas) == 0 {
+					node.state = nodev1.NodeStatus_STATE_DAMAGED
+					break
+				}
+			}
+			for range 10 {
+				polls := m.startPolls(planner)
+				for _, poll := range polls {
+					for _, replica := range poll.Status.Replicas {
+						editStatus(replica)
+					}
+				}
+				m.finishPolls(planner, polls)
+				require.Empty(t, planner.StartActions())
+			}
+			m.converge(planner, 5)
+			require.Equal(t, 1, m.actionCounts[EraseStore])
+		})
+	}
+}
+
+func TestPlanner_ReplacesDeadNodeAfterDelayAndUsesItAgain(t *testing.T) {
+	m := newModel(t, 10, 40, 5)
+	planner := m.startPlanner()
+	m.nodes[1].isDown = true
+	for range int(modelReplacementDelay / time.Second) {
+		m.runRound(planner, 20)
+	}
+	require.Empty(t, m.actionCounts)
+	m.converge(planner, 5)
+	m.nodes[1].isDown = false
+	m.converge(planner, 10)
+	require.Len(t, slices.DeleteFunc(slices.Clone(m.shards[1:]), func(shard modelShard) bool { return FindMember(shard.membership, 1) == nil }), 20)
+}
+
+func TestPlanner_DeclaresNoNodeDeadWhenHalfAreDown(t *testing.T) {
+	m := newModel(t, 10, 40, 3)
+	planner, plan := m.startPlanner(), m.plan
+	for id := range uint32(5) {
+		m.nodes[id+1].isDown = true
+	}
+	for range 2 * int(modelReplacementDelay/time.Second) {
+		m.runRound(planner, 20)
+	}
+	require.Same(t, plan, m.plan)
+}
+
+func TestPlanner_NeverTouchesNodeOfAnotherCluster(t *testing.T) {
+	for _, state := range []nodev1.NodeStatus_State{nodev1.NodeStatus_STATE_ACTIVE, nodev1.NodeStatus_STATE_DAMAGED} {
+		m := newModel(t, 10, 40, 5)
+		planner, storeID := m.startPlanner(), m.nodes[3].descriptor.StoreId
+		m.wipeNode(3)
+		m.nodes[3].state, m.nodes[3].clusterID = state, 99
+		for range 2 * int(modelReplacementDelay/time.Second) {
+			m.runRound(planner, 20)
+		}
+		descriptor := FindNode(m.plan.Topology, 3)
+		require.Equal(t, storeID, descriptor.StoreId)
+		require.Equal(t, nodev1.NodeDescriptor_STATE_DEAD, descriptor.State)
+	}
+}
+
+func TestPlanner_CompletesInterruptedInit(t *testing.T) {
+	for _, version := range []uint64{BootstrapVersion, BootstrapVersion + 1} {
+		m := newModel(t, 5, 10, 5)
+		m.plan.Topology.Version = version
+		m.nodes[5] = &modelNode{descriptor: m.nodes[5].descriptor, replicas: make(map[uint32]*modelReplica)}
+		m.converge(New(m.plan, modelReplacementDelay), 10)
+		// A node that joins a later topology has no replicas, and receives snapshots.
+		require.Equal(t, int(version-BootstrapVersion)*len(m.shards), m.actionCounts[AddLearner])
+	}
+}
+
+func TestPlanner_PublishesOnlyVotersWhileGrowingAndShrinking(t *testing.T) {
+	m := newModel(t, 45, 1500, 5)
+	planner := m.startPlanner()
+	runMoves := func() {
+		clear(m.actionCounts)
+		for round := 0; m.findDifference() != ""; round++ {
+			require.Less(t, round, 100, m.findDifference())
+			m.runRound(planner, 10)
+			for id, placed := range m.plan.Topology.Shards {
+				for _, nodeID := range placed.NodeIds {
+					member := FindMember(m.shards[id].membership, nodeID)
+					require.True(t, member != nil && !member.Learner, "shard %d is published on node %d", id, nodeID)
+				}
+			}
+		}
+		require.Equal(t, 15*125, m.actionCounts[AddLearner])
+	}
+	m.editNodes(func(topology *nodev1.Topology) {
+		for range 15 {
+			m.appendNode(topology)
+		}
+	})
+	runMoves()
+	m.editNodes(func(topology *nodev1.Topology) {
+		for _, descriptor := range topology.Nodes[45:] {
+			descriptor.State = nodev1.NodeDescriptor_STATE_DRAINING
+		}
+	})
+	runMoves()
+}
+
+// overlappingController delays its polls and actions without bound.
+type overlappingController struct {
+	planner *Planner
+	polls   []Poll
+	actions []Action
+}
+
+// injectFault applies a fault unless a shard would lose its majority of intact voters.
+func injectFault(t *rapid.T, m *model) {
+	nodeID := uint32(rapid.IntRange(1, len(m.nodes)).Draw(t, "node"))
+	isIntact := func(member *nodev1.Member) bool {
+		node := m.nodes[member.NodeId]
+		return member.NodeId != nodeID && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId
+	}
+	canLoseStore := !slices.ContainsFunc(m.shards, func(shard modelShard) bool { return !HasMajority(shard.membership, isIntact) })
+	switch fault := rapid.SampledFrom([]string{"stop", "start", "start", "wipe", "damage", "add", "drain", "wait"}).Draw(t, "fault"); {
+	case fault == "stop" || fault == "start":
+		m.nodes[nodeID].isDown = fault == "stop"
+	case fault == "wipe" && canLoseStore:
+		m.wipeNode(nodeID)
+	case fault == "damage" && canLoseStore && m.nodes[nodeID].state == nodev1.NodeStatus_STATE_ACTIVE:
+		m.nodes[nodeID].state = nodev1.NodeStatus_STATE_DAMAGED
+	case fault == "add":
+		m.editNodes(m.appendNode)
+	case fault == "drain":
+		m.editNodes(func(topology *nodev1.Topology) {
+			remaining := slices.DeleteFunc(slices.Clone(topology.Nodes), func(node *nodev1.NodeDescriptor) bool { return node.State != nodev1.NodeDescriptor_STATE_ACTIVE })
+			if len(remaining) > int(topology.ReplicaCount) {
+				FindNode(topology, nodeID).State = nodev1.NodeDescriptor_STATE_DRAINING
+			}
+		})
+	case fault == "wait":
+		m.now = m.now.Add(modelReplacementDelay)
+	}
+}
+
+func TestPlanner_IsSafeAndConvergesWithOverlappingControllers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		replicaCount := rapid.SampledFrom([]int{3, 5}).Draw(t, "replicaCount")
+		m := newModel(t, rapid.IntRange(replicaCount, 9).Draw(t, "nodeCount"), rapid.IntRange(1, 8).Draw(t, "shardCount"), replicaCount)
+		controllers := []*overlappingController{{planner: m.startPlanner()}, {planner: m.startPlanner()}}
+		execute := func(c *overlappingController, count int, losesReply bool) {
+			for _, action := range c.actions[:count] {
+				membership, succeeded := m.executeAction(action)
+				c.planner.FinishAction(action, membership, succeeded && !losesReply)
+			}
+			c.actions = c.actions[count:]
+		}
+		for range 300 {
+			c := controllers[rapid.IntRange(0, 1).Draw(t, "controller")]
+			switch step := rapid.IntRange(0, 9).Draw(t, "step"); {
+			case step < 3:
+				c.actions = append(c.actions, c.planner.StartActions()...)
+				execute(c, len(c.actions)-rapid.IntRange(0, len(c.actions)).Draw(t, "delayedCount"), step == 2)
+			case step < 6:
+				m.now = m.now.Add(time.Second)
+				m.advanceShards()
+				c.polls = append(c.polls, m.startPolls(c.planner)...)
+			case step < 9:
+				count := len(c.polls) - rapid.IntRange(0, len(c.polls)).Draw(t, "delayedCount")
+				m.finishPolls(c.planner, c.polls[:count])
+				c.polls = c.polls[count:]
+			default:
+				injectFault(t, m)
+			}
+		}
+		for _, node := range m.nodes {
+			node.isDown = false
+		}
+		for _, c := range controllers {
+			execute(c, len(c.actions), false)
+			m.finishPolls(c.planner, c.polls)
+		}
+		m.converge(controllers[0].planner, 2*fullPollRounds)
+	})
+}
+
+func TestPlanner_RepairsTenfoldFleetWithinValueLimit(t *testing.T) {
+	m := newModel(t, 450, 15000, 5)
+	planner := m.startPlanner()
+	fullBytes := m.pollBytes
+	m.runRound(planner, 1)
+	m.pollBytes = 0
+	m.runRound(planner, 1)
+	t.Logf("topology: %d bytes; poll of all nodes: %d bytes with replicas, %d without", m.plan.SizeVT(), fullBytes, m.pollBytes)
+	require.Less(t, m.pollBytes, fullBytes/50)
+
+	for id := range uint32(10) {
+		m.wipeNode(1 + 41*id)
+	}
+	roundCount := m.converge(planner, 5)
+	t.Logf("10 wiped nodes: %d rounds, %v", roundCount, m.actionCounts)
+
+	// The largest plan moves a replica of every shard.
+	m.editNodes(func(topology *nodev1.Topology) {
+		for _, descriptor := range topology.Nodes {
+			if descriptor.Zone == "zone0" {
+				descriptor.State = nodev1.NodeDescriptor_STATE_DRAINING
+			}
+		}
+	})
+	t.Logf("plan with %d pending moves: %d bytes", len(m.plan.Targets), m.plan.SizeVT())
+	require.Len(t, m.plan.Targets, 15001)
+	require.Less(t, m.plan.SizeVT(), request.MaxValueSize)
+	clear(m.actionCounts)
+	roundCount = m.converge(planner, 30)
+	t.Logf("90 drained nodes: %d rounds, %v", roundCount, m.actionCounts)
+}
+
+// BenchmarkPlanner_FullRound measures the planning after a poll with replicas.
+func BenchmarkPlanner_FullRound(b *testing.B) {
+	m := newModel(b, 450, 15000, 5)
+	planner := New(m.plan, modelReplacementDelay)
+	polls := m.startPolls(planner)
+	for b.Loop() {
+		m.finishPolls(planner, polls)
+		planner.StartActions()
+	}
+}
