@@ -4,7 +4,7 @@
 # Usage: bench/run.sh [--nodes N] [--shards N] [--replicas N] [--base-port P] [BENCH_FLAGS] [-- SERVER_FLAGS]
 #
 # The last line of standard output is the JSON report. The data goes under TMPDIR,
-# which must be on a real disk. ONELOG_BINARY names a binary to use instead of a build.
+# which must be on a real disk. BENCH_BINARY names a binary to use instead of a build.
 set -euo pipefail
 
 dev_flags=() bench_flags=()
@@ -38,8 +38,8 @@ if [[ $(stat -f -c %T "$directory") == tmpfs ]]; then
 	exit 1
 fi
 
-binary=${ONELOG_BINARY:-$directory/onelog}
-if [[ -z ${ONELOG_BINARY:-} ]]; then
+binary=${BENCH_BINARY:-$directory/onelog}
+if [[ -z ${BENCH_BINARY:-} ]]; then
 	go build -C "$(dirname "$0")/.." -o "$binary" ./cmd/onelog
 fi
 

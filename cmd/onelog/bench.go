@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -43,7 +44,7 @@ The exit status is 0 if every answer was right; error_count reports timeouts.`,
 	flags.Var((*sizeValue)(&options.valueSize), "value-size", "replaces the size of the workload's values")
 	flags.StringVar(&options.connect.Interface, "interface", bench.Interfaces[0], "one of "+strings.Join(bench.Interfaces, ", "))
 	flags.IntVar(&options.connect.ClientCount, "clients", 1, "separate Go clients, each with its own connections and session")
-	flags.StringVar(&options.clusterFile, "cluster-file", "", "cluster.json of a dev cluster: use its endpoints, and measure its CPU, disk writes and memory (Linux)")
+	flags.StringVar(&options.clusterFile, "cluster-file", "", "cluster.json of a dev cluster: use its endpoints and certificates, and measure its CPU, disk writes and memory (Linux)")
 	flags.UintSliceVar(&options.subsetShards, "subset-shards", nil, "also report the write latency of these shards")
 	flags.UintSliceVar(&options.subsetNodes, "subset-not-led-by", nil, "also report the write latency of the shards whose preferred leader is none of these nodes")
 	return command
@@ -61,6 +62,10 @@ func runBench(command *cobra.Command, options benchOptions) error {
 			return err
 		}
 		options.client.endpoints = devcluster.ListEndpoints(nodes)
+		directory := filepath.Dir(options.clusterFile)
+		if shape, err := devcluster.ReadShape(directory); err == nil && shape.TLS && !options.client.tlsFiles.IsEnabled() {
+			options.client.tlsFiles = devcluster.GetCertificateFiles(directory, "admin")
+		}
 	}
 	if options.connect.Client, err = options.client.getClientConfig(); err != nil {
 		return err

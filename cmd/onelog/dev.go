@@ -42,6 +42,7 @@ its command in DATA_DIR/cluster.json restarts it. Flags after -- go to every nod
 	flags.IntVar(&options.ReplicaCount, "replicas", devcluster.DefaultReplicaCount, "replicas per shard; the default is limited to --nodes")
 	flags.StringVar(&options.DataDirectory, "data-dir", "onelog-data", "directory for the nodes' data and logs")
 	flags.IntVar(&options.BasePort, "base-port", defaultDevBasePort, "first port; each node uses three")
+	flags.BoolVar(&options.TLS, "tls", false, "use mutual TLS from now on, with certificates in DATA_DIR/certs")
 	flags.IntVar(&options.Scatter, "scatter", 1, "placement of a new cluster: see init")
 	flags.BoolVar(&options.RandomPlacement, "random-placement", false, "placement of a new cluster: see init")
 	return command
@@ -109,6 +110,13 @@ func printDevUsage(output io.Writer, cluster *devcluster.Cluster) {
 		endpoints := cluster.GetEndpoints()
 		fmt.Fprintf(output, "  export ONELOG_ENDPOINTS=%s\n", strings.Join(endpoints[:min(len(endpoints), 5)], ","))
 	}
+	curl := "curl http"
+	if shape.TLS {
+		files := devcluster.GetCertificateFiles(filepath.Dir(cluster.GetFilePath()), "admin")
+		fmt.Fprintf(output, "  export ONELOG_TLS_CA=%s ONELOG_TLS_CERT=%s ONELOG_TLS_KEY=%s\n",
+			quoteShellWord(files.CA), quoteShellWord(files.Certificate), quoteShellWord(files.Key))
+		curl = `curl --cacert "$ONELOG_TLS_CA" --cert "$ONELOG_TLS_CERT" --key "$ONELOG_TLS_KEY" https`
+	}
 	for _, arguments := range []string{
 		"put greeting hello",
 		"get greeting",
@@ -118,7 +126,7 @@ func printDevUsage(output io.Writer, cluster *devcluster.Cluster) {
 	} {
 		fmt.Fprintf(output, "  %s %s\n", quoteShellWord(first.Command[0]), arguments)
 	}
-	fmt.Fprintf(output, "  curl http://%s/v1/kv/greeting\n\nPress Ctrl-C to stop.\n", first.HTTPAddress)
+	fmt.Fprintf(output, "  %s://%s/v1/kv/greeting\n\nPress Ctrl-C to stop.\n", curl, first.HTTPAddress)
 }
 
 func quoteShellWord(word string) string {

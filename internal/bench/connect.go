@@ -31,7 +31,7 @@ const (
 )
 
 // Interfaces lists the values of ConnectOptions.Interface, the default first.
-var Interfaces = []string{"stream", "unary"}
+var Interfaces = []string{"stream", "unary", "http"}
 
 // ConnectOptions configures Connect.
 type ConnectOptions struct {
@@ -87,6 +87,8 @@ func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions)
 	switch options.Interface {
 	case "unary":
 		execute, err = c.connectUnary()
+	case "http":
+		execute, err = c.connectHTTP(ctx, options.Client.Endpoints)
 	default:
 		c.Drivers = clients
 	}

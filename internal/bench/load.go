@@ -127,6 +127,9 @@ func (l *Load) measureUsage(ctx context.Context) usage {
 // SetRate replaces Config.Rate.
 func (l *Load) SetRate(rate float64) { l.rateBits.Store(math.Float64bits(rate)) }
 
+// SetSubset replaces Config.SubsetShards.
+func (l *Load) SetSubset(shards []uint32) error { return l.recorder.setSubset(shards) }
+
 // Finish ends the last phase, waits for the outstanding answers, and reads back
 // what the load wrote.
 func (l *Load) Finish(ctx context.Context) *Report {

@@ -143,13 +143,20 @@ type recorder struct {
 
 func newRecorder(shardCount uint32, subset []uint32) (*recorder, error) {
 	r := &recorder{inSubset: make([]bool, shardCount+1), errorExamples: map[string]string{}}
-	for _, shard := range subset {
-		if shard == 0 || shard > shardCount {
-			return nil, fmt.Errorf("subset shard is %d, expected 1 to %d", shard, shardCount)
+	return r, r.setSubset(subset)
+}
+
+func (r *recorder) setSubset(shards []uint32) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	clear(r.inSubset)
+	for _, shard := range shards {
+		if shard == 0 || int(shard) >= len(r.inSubset) {
+			return fmt.Errorf("subset shard is %d, expected 1 to %d", shard, len(r.inSubset)-1)
 		}
 		r.inSubset[shard] = true
 	}
-	return r, nil
+	return nil
 }
 
 func (r *recorder) addSample(s sample, failure *onelogv1.Error) {

@@ -43,6 +43,8 @@ type Options struct {
 	// Scatter and RandomPlacement apply to a new cluster: see cluster.InitOptions.
 	Scatter         int
 	RandomPlacement bool
+	// TLS turns on mutual TLS, for this and all later starts: see GetCertificateFiles.
+	TLS bool
 	// ServerArguments go to every node, and override the generated arguments.
 	ServerArguments []string
 	// GetNodeArguments, if set, returns further arguments for one node.
@@ -109,6 +111,14 @@ func (c *Cluster) prepareDirectory() error {
 	}
 	if err := os.Remove(c.GetFilePath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
+	}
+	if c.shape.TLS {
+		if err := createCertificates(c.options.DataDirectory); err != nil {
+			return err
+		}
+		if c.dialer.TLS, err = GetCertificateFiles(c.options.DataDirectory, "admin").LoadClientConfig(); err != nil {
+			return err
+		}
 	}
 	return writeShape(c.options.DataDirectory, c.shape)
 }
@@ -224,7 +234,7 @@ func (c *Cluster) GetShape() Shape {
 	return c.shape
 }
 
-// GetDialer returns the dialer for the nodes' client addresses.
+// GetDialer returns an administrator's dialer for the nodes' client addresses.
 func (c *Cluster) GetDialer() rpc.Dialer { return c.dialer }
 
 // GetNodes returns all nodes in ID order, including stopped ones.

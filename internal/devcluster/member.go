@@ -37,7 +37,12 @@ func (c *Cluster) describeNode(id uint32) Node {
 		"--client-address", node.ClientAddress,
 		"--http-address", node.HTTPAddress,
 		"--peer-address", node.PeerAddress,
-	}, getSizingArguments(c.shape.NodeCount, runtime.GOMAXPROCS(0), memory.TotalMemory()), c.options.ServerArguments)
+	}, getSizingArguments(c.shape.NodeCount, runtime.GOMAXPROCS(0), memory.TotalMemory()))
+	if c.shape.TLS {
+		files := GetCertificateFiles(c.options.DataDirectory, "node")
+		node.Command = append(node.Command, "--tls-ca", files.CA, "--tls-cert", files.Certificate, "--tls-key", files.Key)
+	}
+	node.Command = append(node.Command, c.options.ServerArguments...)
 	if c.options.GetNodeArguments != nil {
 		node.Command = append(node.Command, c.options.GetNodeArguments(id)...)
 	}

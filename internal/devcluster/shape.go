@@ -36,11 +36,12 @@ const (
 
 // Shape is what a data directory fixes at its first start.
 type Shape struct {
-	Version      int `json:"version"`
-	NodeCount    int `json:"node_count"`
-	ShardCount   int `json:"shard_count"`
-	ReplicaCount int `json:"replica_count"`
-	BasePort     int `json:"base_port"`
+	Version      int  `json:"version"`
+	NodeCount    int  `json:"node_count"`
+	ShardCount   int  `json:"shard_count"`
+	ReplicaCount int  `json:"replica_count"`
+	BasePort     int  `json:"base_port"`
+	TLS          bool `json:"tls"`
 	// Initialized prevents a second initialization when nodes have lost their data.
 	Initialized bool `json:"initialized"`
 }
@@ -101,7 +102,7 @@ func resolveShape(options Options) (Shape, error) {
 		}
 		*field.value = cmp.Or(*field.value, field.requested)
 	}
-	shape.Version = shapeVersion
+	shape.Version, shape.TLS = shapeVersion, shape.TLS || options.TLS
 	shape.NodeCount = cmp.Or(shape.NodeCount, DefaultNodeCount)
 	shape.ShardCount = cmp.Or(shape.ShardCount, DefaultShardCount)
 	shape.ReplicaCount = cmp.Or(shape.ReplicaCount, min(DefaultReplicaCount, shape.NodeCount))
