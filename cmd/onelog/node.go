@@ -121,7 +121,7 @@ func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, f
 			return err
 		}
 	}
-	return printNodeList(command, flags, admin.TakeSurvey(ctx).GetStatus())
+	return printNodeList(command, flags, admin.WaitForTopology(ctx).GetStatus())
 }
 
 func waitForMoves(command *cobra.Command, admin *cluster.Client) error {

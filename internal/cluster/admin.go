@@ -21,7 +21,7 @@ const maxNodesPerRequest = 1000
 // the reconciler.
 type adminService struct {
 	adminv1.UnimplementedAdminServer
-	config   Config
+	dial     DialFunc
 	metadata metadata
 }
 
@@ -31,7 +31,7 @@ func (s *adminService) GetPlan(ctx context.Context, _ *adminv1.GetPlanRequest) (
 }
 
 func (s *adminService) loadPlan(ctx context.Context) (storedPlan, error) {
-	if !s.config.Node.IsMetadataLeader() {
+	if !s.metadata.node.IsMetadataLeader() {
 		return storedPlan{}, status.Error(codes.Unavailable, "node does not lead the metadata group")
 	}
 	stored, err := s.metadata.loadPlan(ctx, storedPlan{})
@@ -51,7 +51,7 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 	if err != nil {
 		return nil, err
 	}
-	connections := NewConnections(s.config.Dial)
+	connections := NewConnections(s.dial)
 	defer connections.Close()
 	if err := inspect(connections, stored.plan.Topology); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
@@ -84,7 +84,7 @@ func (s *adminService) AddNodes(ctx context.Context, request *adminv1.AddNodesRe
 		statuses, err = probeNodes(ctx, connections, request.ClientAddresses)
 		return err
 	}
-	plan, err := s.editPlan(ctx, len(request.ClientAddresses), probe, func(plan *adminv1.Plan) error {
+	return s.editPlan(ctx, len(request.ClientAddresses), probe, func(plan *adminv1.Plan) error {
 		for _, nodeStatus := range statuses {
 			if err := addNode(plan.Topology, nodeStatus); err != nil {
 				return fmt.Errorf("add node at %s: %w", nodeStatus.Node.ClientAddress, err)
@@ -93,8 +93,6 @@ func (s *adminService) AddNodes(ctx context.Context, request *adminv1.AddNodesRe
 		planner.Retarget(plan)
 		return nil
 	})
-	s.config.Logger.Info("administrative action", "action", "add_nodes", "addresses", request.ClientAddresses, "error", err)
-	return plan, err
 }
 
 func addNode(topology *nodev1.Topology, nodeStatus *nodev1.NodeStatus) error {
@@ -131,7 +129,7 @@ func checkAddresses(topology *nodev1.Topology, nodeID uint32, nodeStatus *nodev1
 
 func (s *adminService) DrainNodes(ctx context.Context, request *adminv1.NodeSelection) (*adminv1.Plan, error) {
 	var survey *Survey
-	plan, err := s.editPlan(ctx, len(request.NodeIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
+	return s.editPlan(ctx, len(request.NodeIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
 		for _, nodeID := range request.NodeIds {
 			descriptor := planner.FindNode(plan.Topology, nodeID)
 			if descriptor == nil {
@@ -145,8 +143,6 @@ func (s *adminService) DrainNodes(ctx context.Context, request *adminv1.NodeSele
 		planner.Retarget(plan)
 		return nil
 	})
-	s.config.Logger.Info("administrative action", "action", "drain_nodes", "nodes", request.NodeIds, "error", err)
-	return plan, err
 }
 
 // checkDrain refuses a drain that leaves too few running nodes, or that concerns
@@ -172,7 +168,7 @@ func checkDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) err
 
 func (s *adminService) RemoveNodes(ctx context.Context, request *adminv1.NodeSelection) (*adminv1.Plan, error) {
 	var survey *Survey
-	plan, err := s.editPlan(ctx, len(request.NodeIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
+	return s.editPlan(ctx, len(request.NodeIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
 		for _, nodeID := range request.NodeIds {
 			if nodeID == 0 || nodeID >= plan.Topology.NextNodeId {
 				return fmt.Errorf("node %d is not in the cluster", nodeID)
@@ -187,8 +183,6 @@ func (s *adminService) RemoveNodes(ctx context.Context, request *adminv1.NodeSel
 		plan.Topology.Nodes = slices.DeleteFunc(plan.Topology.Nodes, func(node *nodev1.NodeDescriptor) bool { return slices.Contains(request.NodeIds, node.Id) })
 		return nil
 	})
-	s.config.Logger.Info("administrative action", "action", "remove_nodes", "nodes", request.NodeIds, "error", err)
-	return plan, err
 }
 
 // countShardsOnNode counts the shards that are placed on a node or have a member there.
@@ -216,7 +210,7 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 		}
 		return nil
 	}
-	plan, err := s.editPlan(ctx, 1, probe, func(plan *adminv1.Plan) error {
+	return s.editPlan(ctx, 1, probe, func(plan *adminv1.Plan) error {
 		descriptor := planner.FindNode(plan.Topology, request.NodeId)
 		if descriptor == nil {
 			return fmt.Errorf("node %d is not in the cluster", request.NodeId)
@@ -227,8 +221,6 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 		descriptor.ClientAddress, descriptor.PeerAddress, descriptor.HttpAddress = nodeStatus.Node.ClientAddress, nodeStatus.Node.PeerAddress, nodeStatus.Node.HttpAddress
 		return nil
 	})
-	s.config.Logger.Info("administrative action", "action", "set_node_address", "node", request.NodeId, "address", request.ClientAddress, "error", err)
-	return plan, err
 }
 
 func surveyInto(ctx context.Context, survey **Survey) func(*Connections, *nodev1.Topology) error {

@@ -70,6 +70,22 @@ func (c *Client) TakeSurvey(ctx context.Context) *Survey {
 	return survey
 }
 
+// WaitForTopology waits a few seconds at most until all running nodes have the
+// client's topology, and returns the last survey.
+func (c *Client) WaitForTopology(ctx context.Context) *Survey {
+	version, deadline := c.GetTopology().Version, time.Now().Add(2*pollInterval+statusTimeout)
+	for {
+		survey := c.TakeSurvey(ctx)
+		isBehind := slices.ContainsFunc(survey.Topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool {
+			nodeStatus := survey.Statuses[descriptor.Id]
+			return planner.IsServing(descriptor, nodeStatus) && nodeStatus.TopologyVersion < version
+		})
+		if !isBehind || time.Now().After(deadline) || Sleep(ctx, leaderRetryDelay) != nil {
+			return survey
+		}
+	}
+}
+
 // CheckShardID returns an error unless the topology has the shard.
 func CheckShardID(topology *nodev1.Topology, shardID uint32) error {
 	if int(shardID) >= len(topology.Shards) {

@@ -90,7 +90,7 @@ func NewController(config Config) *Controller {
 
 // RegisterAdmin registers the Admin service.
 func (c *Controller) RegisterAdmin(registrar grpc.ServiceRegistrar) {
-	adminv1.RegisterAdminServer(registrar, &adminService{config: c.config, metadata: c.metadata})
+	adminv1.RegisterAdminServer(registrar, &adminService{dial: c.config.Dial, metadata: c.metadata})
 }
 
 // Run returns nil once ctx has ended and all its goroutines have exited.

@@ -1,0 +1,80 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// interruptInit runs an Initialize whose Join reaches only the first joinCount nodes.
+func interruptInit(t *testing.T, nodes *clustertest.Cluster, joinCount uint32) {
+	dropJoin := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if join, isJoin := request.(*nodev1.JoinRequest); isJoin && join.NodeId > joinCount {
+			return errors.New("interrupted")
+		}
+		return invoke(ctx, method, request, reply, connection, options...)
+	}
+	_, err := cluster.Initialize(t.Context(), cluster.InitOptions{
+		Addresses: nodes.Endpoints, ShardCount: 4, ReplicaCount: 3,
+		Dial: func(address string) (*grpc.ClientConn, error) {
+			return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(dropJoin))
+		},
+	})
+	require.ErrorContains(t, err, "interrupted")
+}
+
+func TestInit_CompletesInterruptedRunAndThenRefuses(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}).StartEmptyNodes(3)
+	interruptInit(t, nodes, 1)
+	nodes.RequireFailure("an interrupted init used shard count 4", "init", "--shards", "5", "--replicas", "3")
+	nodes.RequireSuccess("init", "--shards", "4", "--replicas", "3")
+	nodes.WaitHealthy()
+	load := nodes.StartLoad()
+	nodes.RequireFailure("already initialized", "init", "--shards", "4", "--replicas", "3")
+	load.Stop()
+}
+
+func TestInit_IsCompletedByControllerOnceMajorityJoined(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}).StartEmptyNodes(3)
+	interruptInit(t, nodes, 2)
+	require.Zero(t, nodes.WaitHealthy().Nodes[2].Counters["snapshots_installed"])
+}
+
+func TestInit_NeverBootstrapsWipedMajority(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
+	c.WipeNode(1)
+	c.WipeNode(2)
+	require.NoError(t, errors.Join(c.Restart(1), c.Restart(2)))
+	c.RequireFailure("already initialized", "init", "--shards", "8", "--replicas", "3")
+	status := clustertest.DecodeJSON[cluster.Status](t, c.RequireSuccess("status", "--json"))
+	require.Equal(t, []string{"empty", "empty"}, []string{status.Nodes[0].State, status.Nodes[1].State})
+	require.Len(t, status.LeaderlessShards, 9)
+}
+
+func TestInit_RefusesInvalidNodesAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, GetNodeArguments: func(id uint32) []string {
+		if id == 3 {
+			return []string{"--cluster-name", "other"}
+		}
+		return nil
+	}}).StartEmptyNodes(2)
+	first := nodes.Endpoints[0]
+	nodes.RequireFailure(`has cluster name "other"`, "init", "--replicas", "2")
+	nodes.RequireFailure("both advertise address", "init", "--replicas", "2", first, first)
+	nodes.RequireFailure("replica count 5 exceeds node count 1", "init", first)
+	nodes.RequireFailure("shard count 0", "init", "--shards", "0", first)
+	nodes.RequireFailure("has not joined a cluster", "status")
+}

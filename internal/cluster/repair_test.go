@@ -1,0 +1,132 @@
+package cluster_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+func getStoreID(t *testing.T, c *clustertest.Cluster, nodeID uint32) uint64 {
+	status, err := c.GetNodeStatus(t.Context(), nodeID)
+	require.NoError(t, err)
+	return status.Node.StoreId
+}
+
+func corruptFile(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, pattern)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for offset := 5; offset < len(data); offset += 512 {
+			data[offset] ^= 1
+		}
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func TestController_RebuildsBadDiskOfMetadataLeader(t *testing.T) {
+	// Each fault acts on a stopped node. oldCopy is its directory at an earlier time.
+	for name, damage := range map[string]func(t *testing.T, directory, oldCopy string){
+		"wiped": func(t *testing.T, directory, _ string) { require.NoError(t, os.RemoveAll(directory)) },
+		"rolled back": func(t *testing.T, directory, oldCopy string) {
+			require.NoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.Rename(oldCopy, directory))
+		},
+		"corrupt log":      func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/log/*") },
+		"corrupt tables":   func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/tables/*.sst") },
+		"corrupt identity": func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/identity") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{})
+			load := c.StartLoad()
+			nodeID := c.WaitHealthy().Shards[0].LeaderNodeID
+			storeID, directory, oldCopy := getStoreID(t, c, nodeID), c.GetDataDirectory(nodeID), filepath.Join(t.TempDir(), "copy")
+			c.RequireFailure("is locked", "inspect", "--data-dir", directory)
+			require.NoError(t, c.Terminate(nodeID))
+			require.Contains(t, c.RequireSuccess("inspect", "--data-dir", directory), "All checksums are valid")
+			require.NoError(t, os.CopyFS(oldCopy, os.DirFS(directory)))
+			require.NoError(t, c.Restart(nodeID))
+			c.WaitHealthy()
+			load.WaitForProgress()
+
+			require.NoError(t, c.Kill(nodeID))
+			damage(t, directory, oldCopy)
+			if name != "wiped" && name != "rolled back" {
+				c.RequireFailure("is damaged", "inspect", "--data-dir", directory)
+			}
+			require.NoError(t, c.Restart(nodeID))
+			c.WaitUntil("the node has a new store with all replicas", func(status *cluster.Status) bool {
+				return status.Healthy && getStoreID(t, c, nodeID) != storeID
+			})
+			load.Stop()
+		})
+	}
+}
+
+func TestController_RebuildsTwoWipedNodesAndRejectsTheirOldDisk(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	load := c.StartLoad()
+	directory, oldDisk := c.GetDataDirectory(2), filepath.Join(t.TempDir(), "old")
+	oldStoreID := getStoreID(t, c, 2)
+	c.WipeNode(1)
+	require.NoError(t, c.Kill(2))
+	require.NoError(t, os.Rename(directory, oldDisk))
+	require.NoError(t, c.Restart(1))
+	require.NoError(t, c.Restart(2))
+	c.WaitHealthy()
+	c.RequireFailure("already initialized", "init", "--shards", "8")
+
+	require.NoError(t, c.Kill(2))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(oldDisk, directory))
+	require.NoError(t, c.Restart(2))
+	c.WaitUntil("the old store is replaced", func(status *cluster.Status) bool { return status.Healthy && getStoreID(t, c, 2) != oldStoreID })
+	load.Stop()
+}
+
+func TestController_ReplacesDeadNodeAndUsesItAgain(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 6, ShardCount: 12, ServerArguments: []string{"--replacement-delay", "2s"}})
+	load := c.StartLoad()
+	nodeID := c.WaitHealthy().Shards[0].LeaderNodeID
+	require.NoError(t, c.Kill(nodeID))
+	status := c.WaitUntil("no shard uses the dead node", func(status *cluster.Status) bool {
+		return status.Healthy && !slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return slices.Contains(shard.Voters, nodeID) })
+	})
+	require.Equal(t, "dead", status.Nodes[nodeID-1].PlacementState)
+	require.Contains(t, c.RequireSuccess("status", "--check"), "unreachable, dead")
+	load.WaitForProgress()
+
+	require.NoError(t, c.Restart(nodeID))
+	c.WaitUntil("the node leads shards again", func(status *cluster.Status) bool { return status.Nodes[nodeID-1].LeaderCount > 0 })
+	c.RequireSuccess("node", "add", c.Endpoints[nodeID-1]) // Waits for the remaining moves.
+	load.Stop()
+}
+
+func TestController_RepairsWhileAnotherNodeHangs(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{})
+	load := c.StartLoad()
+	require.NoError(t, c.Pause(4))
+	c.WipeNode(5)
+	require.NoError(t, c.Restart(5))
+	c.WaitUntil("every shard has four live voters", func(status *cluster.Status) bool {
+		return status.Nodes[4].Ready && !slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return shard.LiveVoterCount != 4 || len(shard.Voters) != 5 })
+	})
+	require.NoError(t, c.Resume(4))
+	load.Stop()
+}
