@@ -67,6 +67,10 @@ func (w *worker) GetClockOffset() int64 {
 	return w.store.config.Clock.GetUnixMilli() - w.store.transport.GetElapsedMilli()
 }
 
+func (w *worker) GetMedianClockOffset() (int64, bool) {
+	return w.store.transport.GetMedianClockOffset()
+}
+
 func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
 
 func (w *worker) IsThrottled(r *replica.Replica) bool {

@@ -190,7 +190,8 @@ func (n *Node) GetNodeID() uint32 { return n.phase.Load().identity.NodeId }
 // GetClusterTime returns the median of the known clocks, in Unix milliseconds.
 func (n *Node) GetClusterTime() uint64 {
 	if s := n.phase.Load().store; s != nil {
-		return s.transport.GetClusterTime()
+		offset, _ := s.transport.GetMedianClockOffset()
+		return uint64(s.transport.GetElapsedMilli() + offset)
 	}
 	return uint64(n.config.Clock.GetUnixMilli())
 }

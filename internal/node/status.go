@@ -50,6 +50,8 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 		status.Problem = "the log cannot grow: " + err.Error()
 	} else if stall > maxLogStall {
 		status.Problem = "a log sync has not finished after " + stall.String()
+	} else if _, isDecided := s.transport.GetMedianClockOffset(); !isDecided {
+		status.Problem = "the clocks of the reachable nodes disagree, and no time has a majority"
 	} else if problem := s.flushProblem.Load(); problem != nil {
 		status.Problem = *problem
 	}

@@ -241,7 +241,9 @@ func (s *store) isReady() bool {
 			return false
 		}
 	}
-	return true
+	// Without a decided time, replicas refuse requests and clients must not adopt it.
+	_, isTimeDecided := s.transport.GetMedianClockOffset()
+	return isTimeDecided
 }
 
 // handOverLeadership returns when no other replica can take a leadership and

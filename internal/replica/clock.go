@@ -12,7 +12,8 @@ type shardClock struct {
 
 // getTime returns the lower median of the voters' wall clocks, in Unix
 // milliseconds, so that one wrong clock moves it in neither direction. It
-// returns 0 until the clocks of a majority are known.
+// returns 0 until the clocks of a majority are known, and while the known clocks
+// are evenly split.
 func (r *Replica) getTime() uint64 {
 	elapsed := r.host.GetElapsedMilli()
 	if elapsed >= r.clock.validUntil {
@@ -32,7 +33,14 @@ func (r *Replica) getTime() uint64 {
 		if 2*len(offsets) <= voterCount {
 			return 0
 		}
-		r.clock = shardClock{offset: transport.SelectMedian(offsets), validUntil: elapsed + clockRefreshMs}
+		median, isDecided := transport.SelectMedian(offsets)
+		if !isDecided {
+			// Nodes outside the shard break the tie.
+			if median, isDecided = r.host.GetMedianClockOffset(); !isDecided {
+				return 0
+			}
+		}
+		r.clock = shardClock{offset: median, validUntil: elapsed + clockRefreshMs}
 	}
 	return uint64(max(elapsed+r.clock.offset, 0))
 }

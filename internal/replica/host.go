@@ -30,6 +30,8 @@ type Host interface {
 	GetElapsedMilli() int64
 	// GetClockOffset returns the local wall clock minus GetElapsedMilli.
 	GetClockOffset() int64
+	// GetMedianClockOffset is transport.SelectMedian of all clocks that the node knows.
+	GetMedianClockOffset() (median int64, isDecided bool)
 	// IsUnfit reports whether this node should not lead.
 	IsUnfit() bool
 	// IsThrottled reports whether the replica must flush before it takes more entries.

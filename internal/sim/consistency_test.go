@@ -195,3 +195,24 @@ func TestClockJumps_OfTwoNodesInTurnExpireNothing(t *testing.T) {
 		})
 	}
 }
+
+// Two nodes restart without the third, so each knows one right and one wrong clock.
+func TestClockJump_ExpiresNothingEarlyWhenOnlyTwoClocksAreKnown(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		followers[0].clockOffset.Store(int64(-24 * time.Hour))
+		leader.startProcess()
+		followers[0].startProcess()
+		time.Sleep(10 * time.Second)
+		require.Contains(s.t, leader.requireStatus().Problem, "clocks")
+
+		put := newPut(s.getKey(testedShard, "key"), "value")
+		put.Operations[0].TtlMs = 5000
+		time.AfterFunc(time.Second, followers[1].startProcess)
+		s.applyRequest(put)
+		time.Sleep(2 * time.Second)
+		require.Equal(s.t, "value", s.readValue(put.Operations[0].Key))
+	})
+}
