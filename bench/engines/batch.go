@@ -38,6 +38,8 @@ type batchStore struct {
 	committers    *errgroup.Group
 	commitContext context.Context
 	keepExpired   bool
+	level0Depth   int
+	hasWAL        bool
 	stateKeys     [shardCount][]byte
 	// indexes has the last index of each shard in the batch.
 	indexes    map[int]uint64
@@ -77,7 +79,10 @@ func openBatchStore(c config) (*batchStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &batchStore{db: db, batch: db.NewBatch(), keepExpired: c.keepExpired, indexes: map[int]uint64{}, sweptTime: startTimeMs}
+	s := &batchStore{
+		db: db, batch: db.NewBatch(), keepExpired: c.keepExpired, level0Depth: c.tuning.Level0Depth,
+		hasWAL: !options.DisableWAL, indexes: map[int]uint64{}, sweptTime: startTimeMs,
+	}
 	for shard := range s.stateKeys {
 		s.stateKeys[shard] = getSpan(shard).StateKey
 	}
@@ -145,8 +150,13 @@ func (s *batchStore) sweepIndex(shardTime uint64) error {
 	return errors.Join(err, iterator.Close(), s.batch.DeleteRange(lower, upper, nil))
 }
 
-// isInMemtable is false, because getRecord searches Pebble's memtables.
-func (s *batchStore) isInMemtable(int, []byte) bool { return false }
+func (s *batchStore) isBehind() bool {
+	metrics := s.db.Metrics()
+	return int(metrics.Levels[0].Sublevels) > s.level0Depth+3 && metrics.Compact.NumInProgress > 0
+}
+
+// isAnsweredInMemory is false, because getRecord searches Pebble's memtables.
+func (s *batchStore) isAnsweredInMemory(int, []byte) bool { return false }
 
 // getRecord uses the faster call for each case: Get stops at the newest
 // version, and an iterator can use the Bloom filters of the last level.
@@ -172,6 +182,10 @@ func (s *batchStore) getRecord(key []byte) ([]byte, error) {
 
 func (s *batchStore) getCounters() counters {
 	metrics := s.db.Metrics()
+	if !s.hasWAL {
+		// Pebble counts the batch bytes even when it does not log them.
+		metrics.WAL.BytesWritten = 0
+	}
 	return counters{
 		wal: metrics.WAL.BytesWritten, flush: metrics.Levels[0].TableBytesFlushed,
 		compaction: metrics.Total().TableBytesCompacted,

@@ -19,8 +19,11 @@ import (
 // store is one variant. Only getRecord and getCounters are called concurrently.
 type store interface {
 	applyWrite(write write, index, shardTime uint64) error
-	// isInMemtable reports whether a lookup is answered without the tables.
-	isInMemtable(shard int, key []byte) bool
+	// isBehind reports whether compaction or expiry lags. The driver then waits,
+	// since a real node writes far more slowly and so has no backlog.
+	isBehind() bool
+	// isAnsweredInMemory reports whether a worker could answer a lookup by itself.
+	isAnsweredInMemory(shard int, key []byte) bool
 	getRecord(key []byte) ([]byte, error)
 	getCounters() counters
 	close() error
@@ -91,7 +94,7 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 	var batch []lookup
 	var lookupCount, executedCount uint64
 	addLookup := func(write write) {
-		if d.store.isInMemtable(write.shard, write.key) {
+		if d.store.isAnsweredInMemory(write.shard, write.key) {
 			return
 		}
 		if lookupCount++; d.lookupSampling == 0 || lookupCount%d.lookupSampling != 0 {
@@ -111,6 +114,9 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 		for i := uint64(0); i < writeCount && ctx.Err() == nil; i++ {
 			if err := d.applyNextWrite(addLookup); err != nil {
 				return err
+			}
+			for i%4096 == 0 && d.store.isBehind() {
+				time.Sleep(time.Millisecond)
 			}
 			if i*sampleCount/writeCount != (i+1)*sampleCount/writeCount {
 				sample := d.store.getCounters()

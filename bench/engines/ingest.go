@@ -16,6 +16,7 @@ import (
 // the largest memtables when 7/8 of the budget is in use.
 type ingestStore struct {
 	engine         *engine.Engine
+	level0Depth    uint64
 	budget, size   int
 	active, frozen [shardCount]*memtable.Table
 	// flushResult is not nil while a flush runs.
@@ -30,7 +31,7 @@ func openIngestStore(c config) (*ingestStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &ingestStore{engine: tables, budget: int(c.memtableBudget)}
+	s := &ingestStore{engine: tables, level0Depth: uint64(c.tuning.Level0Depth), budget: int(c.memtableBudget)}
 	for shard := range s.active {
 		s.active[shard] = memtable.New()
 		if _, err := tables.LoadState(getSpan(shard)); err != nil {
@@ -90,12 +91,17 @@ func (s *ingestStore) finishFlush() error {
 	return err
 }
 
-func (s *ingestStore) isInMemtable(shard int, key []byte) bool {
+func (s *ingestStore) isBehind() bool {
+	stats := s.engine.GetStats()
+	return stats.Level0Depth > s.level0Depth+1 || stats.RewriteBacklog > shardCount/8
+}
+
+func (s *ingestStore) isAnsweredInMemory(shard int, key []byte) bool {
 	_, found := s.active[shard].Get(key)
 	if !found && s.frozen[shard] != nil {
 		_, found = s.frozen[shard].Get(key)
 	}
-	return found
+	return found || !s.engine.MayContain(key)
 }
 
 func (s *ingestStore) getRecord(key []byte) ([]byte, error) {

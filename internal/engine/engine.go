@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"os"
 	"sync"
@@ -33,7 +34,7 @@ type Options struct {
 	Directory string
 	// Create creates a missing engine. Otherwise that is disk.ErrCorrupt.
 	Create bool
-	// CacheSize is the size of the block cache, which also holds the Bloom filters.
+	// CacheSize bounds the block cache and the key filters together.
 	CacheSize int64
 	// MemtableBudget is the node's total memtable size. The levels are sized by it.
 	MemtableBudget int64
@@ -65,11 +66,16 @@ type Engine struct {
 	ingestLock     chan struct{}
 	stagingCount   atomic.Uint64
 	corruptionOnce sync.Once
+	// shards is in key order. It is replaced under mutex, never modified.
+	shards         atomic.Pointer[[]*shard]
+	hashSeed       maphash.Seed
+	filterRequests chan *shard
 
-	mutex     sync.Mutex // Guards the fields below. Never held across I/O.
-	closed    bool
-	shards    map[uint32]*shard
-	iterators map[*pebble.Iterator]struct{}
+	mutex  sync.Mutex // Guards the fields below. Never held across I/O.
+	closed bool
+	// generation counts the ingestions.
+	generation uint64
+	iterators  map[*pebble.Iterator]struct{}
 	// previousTables is the state before the ingestion in progress, if any.
 	previousTables *pebble.Iterator
 	stats          Stats
@@ -93,20 +99,24 @@ func Open(options Options) (*Engine, error) {
 	})
 	e.refreshStats()
 	e.calls.Go(e.runMaintenance)
+	e.calls.Go(e.runFilterBuilder)
 	return e, nil
 }
 
 func newEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
 	e := &Engine{
-		options:      options,
-		tuning:       cmp.Or(options.Tuning, GetDefaultTuning()),
-		scheduler:    newScheduler(),
-		ingestLock:   make(chan struct{}, 1),
-		shards:       map[uint32]*shard{},
-		iterators:    map[*pebble.Iterator]struct{}{},
-		statsChanged: make(chan struct{}),
+		options:        options,
+		tuning:         cmp.Or(options.Tuning, GetDefaultTuning()),
+		scheduler:      newScheduler(),
+		ingestLock:     make(chan struct{}, 1),
+		hashSeed:       maphash.MakeSeed(),
+		filterRequests: make(chan *shard),
+		iterators:      map[*pebble.Iterator]struct{}{},
+		statsChanged:   make(chan struct{}),
 	}
+	e.shards.Store(&[]*shard{})
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel}
 	e.pebbleOptions = e.makePebbleOptions()
@@ -242,5 +252,7 @@ func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble
 func (e *Engine) setPreviousTables(iterator *pebble.Iterator) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.previousTables = iterator
+	if e.previousTables = iterator; iterator == nil {
+		e.generation++
+	}
 }

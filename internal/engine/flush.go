@@ -68,7 +68,7 @@ func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error
 			}
 		}
 		shards[i], histograms[i] = shard, shard.histogram.cloneAt(request.State.ShardTimeMs)
-		if err := cmp.Or(ctx.Err(), writeMemtable(&writer, request, histograms[i])); err != nil {
+		if err := cmp.Or(ctx.Err(), e.writeMemtable(&writer, shard, request, histograms[i])); err != nil {
 			return fmt.Errorf("flush shard %d: %w", request.Span.Shard, err)
 		}
 	}
@@ -88,7 +88,7 @@ func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error
 
 // writeMemtable writes one table and adds its records to histogram. An expired
 // record becomes a tombstone, because an older value of its key may exist.
-func writeMemtable(writer *tableWriter, request FlushRequest, histogram *expiryHistogram) error {
+func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushRequest, histogram *expiryHistogram) error {
 	shardTime := request.State.ShardTimeMs
 	cursor := request.Table.NewCursor(request.Span.Start, request.Span.End)
 	if count := request.Table.GetCount() - cursor.GetCount(); count > 0 {
@@ -111,6 +111,8 @@ func writeMemtable(writer *tableWriter, request FlushRequest, histogram *expiryH
 		key, value := cursor.GetEntry()
 		if _, isLive := getExpiry(value, shardTime); !isLive {
 			value = nil
+		} else {
+			e.addFilterKey(shard, key)
 		}
 		if err := writer.addEntry(key, value); err != nil {
 			return err

@@ -26,7 +26,7 @@ var testSpans = []keyspace.Span{keyspace.GetSpan(1, 2), keyspace.GetSpan(2, 2), 
 func getTestTuning() Tuning {
 	tuning := GetDefaultTuning()
 	tuning.Level0Depth, tuning.TableSize, tuning.BlockSize = 2, 2<<10, 512
-	tuning.MinExpiredBytes, tuning.RewriteChunkSize = 1, 3<<10
+	tuning.MinExpiredBytes, tuning.RewriteChunkSize, tuning.MinMissCount = 1, 3<<10, 1
 	return tuning
 }
 

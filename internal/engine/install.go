@@ -108,6 +108,8 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 		return err
 	}
 	defer shard.unlock()
+	shard.filter.Store(nil)
+	shard.flushedHashes = nil
 	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{Start: i.span.StateKey, End: i.span.End}); err != nil {
 		return err
 	}

@@ -77,10 +77,10 @@ func (s *scheduler) addExpiryCandidate(shard *shard) {
 	s.notify()
 }
 
-func (s *scheduler) hasExpiryCandidate() bool {
+func (s *scheduler) countExpiryCandidates() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.expiryCandidates) > 0
+	return len(s.expiryCandidates)
 }
 
 func (s *scheduler) takeExpiryCandidate() *shard {
@@ -93,11 +93,12 @@ func (s *scheduler) takeExpiryCandidate() *shard {
 
 // runMaintenance runs compactions and rewrites until the engine stops. The two
 // never overlap, because a rewrite would cancel a compaction of its range.
-// Rewrites come first, since they make compactions unnecessary, unless level 0
-// is twice as deep as its target.
+// Rewrites come first, since they make compactions unnecessary. When level 0 is
+// twice as deep as its target the two alternate, so that neither starves.
 func (e *Engine) runMaintenance() {
 	s := e.scheduler
 	var current *shard // The shard whose rewrite has begun.
+	mayCompact := true
 	for e.ctx.Err() == nil {
 		e.refreshStats()
 		if s.hasFailed.Swap(false) {
@@ -107,13 +108,14 @@ func (e *Engine) runMaintenance() {
 				return
 			}
 		}
-		hasRewrite := current != nil || s.hasExpiryCandidate()
-		if !hasRewrite || e.GetStats().Level0Depth >= uint64(2*e.tuning.Level0Depth) {
+		hasRewrite := current != nil || s.countExpiryCandidates() > 0
+		if !hasRewrite || mayCompact && e.GetStats().Level0Depth >= uint64(2*e.tuning.Level0Depth) {
 			s.startCompactions()
+			mayCompact = false
 		}
 		if s.runningCount.Load() == 0 && !s.hasFailed.Load() {
 			if hasRewrite {
-				current = e.continueRewrite(current)
+				current, mayCompact = e.continueRewrite(current), true
 				continue
 			}
 			if len(s.wakeup) == 0 {

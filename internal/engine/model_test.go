@@ -65,6 +65,7 @@ func TestEngine_MatchesModel(t *testing.T) {
 					key := makeKey(testSpans[shard], number)
 					value, err := reader.Get(key)
 					require.NoError(t, err)
+					require.True(t, value == nil || models[shard].records[string(key)] == "" || engine.MayContain(key))
 					if record, _ := keyspace.DecodeRecord(value); record.IsExpired(models[shard].shardTime) {
 						value = nil
 					}

@@ -14,8 +14,9 @@ import (
 // pinnedIterator pins the tables that existed at its creation, until it or the
 // engine closes.
 type pinnedIterator struct {
-	engine   *Engine
-	iterator *pebble.Iterator
+	engine     *Engine
+	iterator   *pebble.Iterator
+	generation uint64
 }
 
 func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) {
@@ -35,7 +36,7 @@ func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) 
 		return pinnedIterator{}, err
 	}
 	e.iterators[iterator] = struct{}{}
-	return pinnedIterator{e, iterator}, nil
+	return pinnedIterator{e, iterator, e.generation}, nil
 }
 
 func (p *pinnedIterator) beginCall() error {
@@ -81,7 +82,12 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer r.engine.calls.Done()
+	shard := r.engine.findShard(key)
+	if !r.engine.checkFilter(shard, key, r.generation) {
+		return nil, nil
+	}
 	if !r.iterator.SeekPrefixGE(key) {
+		r.engine.countMiss(shard)
 		return nil, r.engine.checkError(r.iterator.Error())
 	}
 	value, err := r.iterator.ValueAndErr()

@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,6 +20,13 @@ import (
 // shard is what the engine remembers about one span.
 type shard struct {
 	span keyspace.Span
+	// filter is nil or has every stored key. It is replaced under lock.
+	filter atomic.Pointer[keyFilter]
+	// missBudget counts failed lookups down to the next considerFilter, and
+	// missCount, which only that function uses, sums them since the last scan.
+	missBudget atomic.Int64
+	missCount  int64
+
 	// lock serializes the flushes, installations and rewrite chunks of the
 	// span, and guards the fields below.
 	lock chan struct{}
@@ -24,6 +34,9 @@ type shard struct {
 	histogram *expiryHistogram
 	// rewrite is the rewrite in progress, if any.
 	rewrite *rewriteProgress
+	// flushedHashes is not nil during the scan for a filter. It collects the
+	// keys that the scan does not see. An installation cancels the scan with nil.
+	flushedHashes []uint64
 }
 
 // LoadState returns the flushed state of a shard, or nil if the shard was never
@@ -46,12 +59,34 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	return state, nil
 }
 
+// searchShards returns the shards and the index of the first that ends above key.
+func (e *Engine) searchShards(key []byte) ([]*shard, int) {
+	shards := *e.shards.Load()
+	index, isEnd := slices.BinarySearchFunc(shards, key, func(s *shard, key []byte) int { return bytes.Compare(s.span.End, key) })
+	if isEnd {
+		index++
+	}
+	return shards, index
+}
+
+// findShard returns the registered shard whose span has key, or nil.
+func (e *Engine) findShard(key []byte) *shard {
+	if shards, index := e.searchShards(key); index < len(shards) && bytes.Compare(key, shards[index].span.StateKey) >= 0 {
+		return shards[index]
+	}
+	return nil
+}
+
+// lockShard registers and locks the shard of span.
 func (e *Engine) lockShard(ctx context.Context, span keyspace.Span) (*shard, error) {
 	e.mutex.Lock()
-	entry := e.shards[span.Shard]
+	entry := e.findShard(span.StateKey)
 	if entry == nil {
 		entry = &shard{span: span, lock: make(chan struct{}, 1)}
-		e.shards[span.Shard] = entry
+		entry.missBudget.Store(e.tuning.MinMissCount)
+		shards, index := e.searchShards(span.StateKey)
+		shards = slices.Insert(slices.Clone(shards), index, entry)
+		e.shards.Store(&shards)
 	}
 	e.mutex.Unlock()
 	return entry, e.acquireLock(ctx, entry.lock)

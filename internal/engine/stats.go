@@ -11,6 +11,10 @@ type Stats struct {
 	FlushCount, FlushStallCount uint64
 	// Bytes written, by cause. WALBytes is Pebble's own count, and is always 0.
 	FlushBytes, CompactionBytes, ExpiryBytes, SnapshotBytes, ManifestBytes, WALBytes uint64
+	// RewriteBacklog is the number of shards that wait for an expiry check or rewrite.
+	RewriteBacklog uint64
+	// FilterBytes is the memory of the key filters.
+	FilterBytes uint64
 	// The cache figures are those of the last flush or compaction.
 	CacheBytes, CacheHitCount, CacheMissCount uint64
 }
@@ -18,8 +22,10 @@ type Stats struct {
 // GetStats returns the current figures. It never waits for I/O.
 func (e *Engine) GetStats() Stats {
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.stats
+	stats := e.stats
+	e.mutex.Unlock()
+	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.countExpiryCandidates()), uint64(e.getFilterBytes())
+	return stats
 }
 
 func (e *Engine) updateStats(update func(*Stats)) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -39,6 +38,8 @@ type Tuning struct {
 	// RewriteChunkSize bounds the bytes that a rewrite reads while it blocks
 	// the shard's flush.
 	RewriteChunkSize int
+	// MinMissCount is the least number of failed lookups that builds a key filter.
+	MinMissCount int64
 }
 
 // GetDefaultTuning returns the production values.
@@ -52,6 +53,7 @@ func GetDefaultTuning() Tuning {
 		ExpiredPercent:   25,
 		MinExpiredBytes:  64 << 10,
 		RewriteChunkSize: 16 << 20,
+		MinMissCount:     256,
 	}
 }
 
@@ -61,7 +63,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		FS:                 e.fs,
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
-		CacheSize:          cmp.Or(e.options.CacheSize, defaultCacheSize),
+		CacheSize:          e.options.CacheSize - e.options.CacheSize/filterCacheDivisor,
 		MemTableSize:       64 << 10,
 		MaxOpenFiles:       16 << 10,
 		// tableFile starts the writeback.
@@ -103,12 +105,8 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 // findShardEnd ends each compaction output at a shard boundary, so that the
 // compaction, rewrite or removal of one shard does not involve its neighbors.
 func (e *Engine) findShardEnd(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, shard := range e.shards {
-		if bytes.Compare(key, shard.span.End) < 0 && (end == nil || bytes.Compare(shard.span.End, end) < 0) {
-			end = shard.span.End
-		}
+	if shards, index := e.searchShards(key); index < len(shards) {
+		end = shards[index].span.End
 	}
 	return pebble.SpanPolicy{}, end, nil
 }
