@@ -1,0 +1,199 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/server/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const electionDelay = 600 * time.Millisecond
+
+func TestDo_FollowsLeaderHintOnce(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.SetHandler(servertest.NewLeaderHandler(3))
+		requireAppliedBy(t, 3, f.write(1, 15*time.Millisecond))
+		requireAppliedBy(t, 3, f.write(1, 15*time.Millisecond))
+		require.Len(t, f.TakeWrites(), 3)
+	})
+}
+
+func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
+	for name, injectFault := range map[string]func(fixture){
+		"kill":       func(f fixture) { f.Nodes[1].Process.Kill() },
+		"pause":      func(f fixture) { f.Nodes[1].Process.SetPaused(true) },
+		"power loss": func(f fixture) { f.Nodes[1].Process.PowerOff() },
+		"one-way":    func(f fixture) { f.Fabric.Block([]string{"node1"}, []string{servertest.ClientHost, "node2", "node3"}) },
+		"responsive but stuck": func(f fixture) {
+			f.SetHandler(func(a servertest.Attempt) {
+				if a.NodeID != 1 {
+					a.Fail(request.NotApplied, notLeader, 1)
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, f fixture) {
+				const count = 100
+				injectFault(f)
+				responses := f.submitWrites(1, count, electionDelay+250*time.Millisecond)
+				time.Sleep(electionDelay)
+				f.SetHandler(func(a servertest.Attempt) {
+					if a.NodeID != 1 {
+						servertest.NewLeaderHandler(3)(a)
+					}
+				})
+				for range count {
+					requireAppliedBy(t, 3, <-responses)
+				}
+				require.LessOrEqual(t, f.client.GetStats().RetryCount, uint64(2*count))
+			})
+		})
+	}
+}
+
+func TestDo_AvoidsNodeThatIsKnownToBeSilent(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.SetPaused(true)
+		f.SetHandler(servertest.NewLeaderHandler(3))
+		requireAppliedBy(t, 3, f.write(1, 320*time.Millisecond))
+		requireAppliedBy(t, 3, f.write(2, 20*time.Millisecond))
+
+		f.Nodes[1].Process.SetPaused(false)
+		f.SetHandler(servertest.NewLeaderHandler(1))
+		requireAppliedBy(t, 1, f.write(1, 50*time.Millisecond))
+	})
+}
+
+func TestSubmit_SendsNoDuplicateWhenLeaderIsSlow(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		const count = 500
+		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(5*time.Second, a.Apply) })
+		responses := f.submitWrites(1, count, time.Minute)
+		for range count {
+			requireAppliedBy(t, 1, <-responses)
+		}
+		require.Len(t, f.TakeWrites(), count)
+		require.Less(t, f.client.GetStats().ProbeCount, uint64(15))
+	})
+}
+
+func TestSubmit_HoldsRequestsWhileShardHasNoLeader(t *testing.T) {
+	for name, handler := range map[string]servertest.Handler{
+		"no hint":        servertest.NewLeaderHandler(0),
+		"circular hints": func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, a.NodeID%3+1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, f fixture) {
+				const count = 200
+				f.SetHandler(handler)
+				responses := f.submitWrites(1, count, 5*time.Second)
+				for range count {
+					requireFailure(t, request.NotApplied, timeout, <-responses)
+				}
+				require.LessOrEqual(t, len(f.TakeWrites()), 3*count)
+				require.Less(t, f.client.GetStats().ProbeCount, uint64(250))
+			})
+		})
+	}
+}
+
+func TestDo_RelaysWhenOnlyClientCannotReachLeader(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Fabric.Partition([]string{servertest.ClientHost}, []string{"node1"})
+		requireAppliedBy(t, 1, f.write(1, 850*time.Millisecond))
+		for range 30 {
+			requireAppliedBy(t, 1, f.write(2, 30*time.Millisecond))
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestDo_ReconnectsWhenLeaderReturnsAfterLongOutage(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.Kill()
+		f.SetHandler(servertest.NewLeaderHandler(2))
+		requireAppliedBy(t, 2, f.write(1, 50*time.Millisecond))
+		time.Sleep(time.Minute)
+		f.StartNode(1)
+		f.SetHandler(servertest.NewLeaderHandler(1))
+		requireAppliedBy(t, 1, f.write(1, 50*time.Millisecond))
+	})
+}
+
+func TestDo_FindsLeaderOnNewNode(t *testing.T) {
+	for name, hint := range map[string]uint32{"with a hint": 3, "without a hint": 0} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, f fixture) {
+				// The client knows only nodes 1 and 2. Node 3 then joins outside the placement.
+				complete := f.Topology.Load().CloneVT()
+				for _, placement := range complete.Shards {
+					placement.NodeIds = []uint32{1, 2}
+				}
+				initial := complete.CloneVT()
+				initial.Nodes, complete.Version = initial.Nodes[:2], 2
+				f.Topology.Store(initial)
+				f.client = f.NewClient(client.Config{})
+				f.Topology.Store(complete)
+				f.SetHandler(func(a servertest.Attempt) {
+					if a.NodeID == 3 {
+						a.Apply()
+					} else {
+						a.Fail(request.NotApplied, notLeader, hint)
+					}
+				})
+				requireAppliedBy(t, 3, f.write(1, time.Second))
+			})
+		})
+	}
+}
+
+func TestDo_SendsNothingToAnotherCluster(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		topology := f.Topology.Load().CloneVT()
+		topology.ClusterId++
+		f.Topology.Store(topology)
+		f.StartNode(1)
+		time.Sleep(time.Second)
+		requireFailure(t, request.NotApplied, timeout, f.write(1, 3*time.Second))
+		require.Empty(t, f.TakeWrites())
+	})
+}
+
+func TestGet_ServesStaleReadWithoutLeader(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.SetPaused(true)
+		f.SetHandler(func(a servertest.Attempt) {
+			if a.NodeID == 3 && a.Request.Consistency == onelogv1.Consistency_CONSISTENCY_STALE {
+				a.Apply()
+			} else {
+				a.Fail(request.NotApplied, notLeader, 0)
+			}
+		})
+		for range 20 {
+			record, err := f.client.Get(f.newContext(2*time.Second), "key", client.WithConsistency(client.Stale))
+			require.NoError(t, err)
+			require.EqualValues(t, 3, record.Version)
+		}
+	})
+}
+
+func TestNew_SkipsSilentAndEmptyEndpoints(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[2].Process.SetPaused(true)
+		f.Nodes[3].Process.Kill()
+		for range 10 {
+			startTime := time.Now()
+			f.NewClient(client.Config{})
+			require.Less(t, time.Since(startTime), 250*time.Millisecond)
+		}
+		f.Topology.Store(nil)
+		_, err := client.New(t.Context(), client.Config{Endpoints: []string{servertest.GetAddress(1)}, DialContext: f.Network.Dial})
+		require.ErrorContains(t, err, "has not joined a cluster")
+	})
+}

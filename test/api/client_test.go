@@ -1,0 +1,158 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+)
+
+func TestClient(t *testing.T) {
+	c := newClient(t, client.Config{Endpoints: startCluster(t).GetEndpoints()[:1]})
+	ctx := t.Context()
+
+	t.Run("Operations", func(t *testing.T) {
+		_, err := c.Get(ctx, "key")
+		require.ErrorIs(t, err, client.ErrNotFound)
+		version, err := c.Put(ctx, "key", []byte("a"), client.IfAbsent(), client.WithTTL(time.Hour))
+		require.NoError(t, err)
+		record, err := c.Get(ctx, "key", client.WithConsistency(client.Follower))
+		require.NoError(t, err)
+		require.Equal(t, client.Record{Key: "key", Value: []byte("a"), Version: version, ExpiresAt: record.ExpiresAt}, record)
+		require.WithinDuration(t, time.Now().Add(time.Hour), record.ExpiresAt, 5*time.Minute)
+
+		_, err = c.CompareAndSet(ctx, "key", []byte("x"), []byte("b"))
+		require.ErrorIs(t, err, client.ErrConditionFailed)
+		var mismatch *client.ConditionError
+		require.ErrorAs(t, err, &mismatch)
+		require.Equal(t, "a", string(mismatch.Current.Value))
+		require.Equal(t, version, mismatch.Current.Version)
+		_, err = c.CompareAndSet(ctx, "key", []byte("a"), []byte("b"))
+		require.NoError(t, err)
+		require.ErrorIs(t, c.Delete(ctx, "key", client.IfVersion(version)), client.ErrConditionFailed)
+		require.NoError(t, c.Delete(ctx, "key", client.IfPresent()))
+	})
+
+	t.Run("TransactionIsAtomicAndIdempotent", func(t *testing.T) {
+		operations := []client.Operation{
+			client.Increment("{a}/balance", 5, client.WithMax(100)), client.Put("{a}/hold", nil, client.IfAbsent()), client.Get("{a}/balance"),
+		}
+		first, err := c.Transact(ctx, operations, client.WithRetention(time.Hour), client.WithIdempotencyKey("1"))
+		require.NoError(t, err)
+		require.Equal(t, "5", string(first[2].Value))
+		repeated, err := c.Transact(ctx, operations, client.WithIdempotencyKey("1"), client.WithRetention(time.Hour))
+		require.NoError(t, err)
+		require.Equal(t, first, repeated)
+		_, err = c.Transact(ctx, operations)
+		var failed *client.ConditionError
+		require.ErrorAs(t, err, &failed)
+		require.Equal(t, 1, failed.Index)
+		balance, err := c.Increment(ctx, "{a}/balance", 0, client.WithMin(0))
+		require.NoError(t, err)
+		require.EqualValues(t, 5, balance.Counter)
+	})
+
+	t.Run("ErrorsNameOutcomeAndCause", func(t *testing.T) {
+		_, err := c.Transact(ctx, []client.Operation{client.Put("{e}text", []byte("x")), client.Increment("{e}max", math.MaxInt64)}, client.WithIdempotencyKey("1"))
+		require.NoError(t, err)
+		for _, test := range []struct {
+			expected  error
+			operation client.Operation
+		}{
+			{client.ErrNotInteger, client.Increment("{e}text", 1)},
+			{client.ErrOverflow, client.Increment("{e}max", 1)},
+			{client.ErrIdempotencyMismatch, client.Delete("{e}max", client.WithIdempotencyKey("1"))},
+			{client.ErrTooLarge, client.Get(strings.Repeat("k", 1025))},
+			{client.ErrInvalid, client.Put("{e}text", nil, client.WithTTL(-time.Second))},
+			{client.ErrInvalid, client.Put("{e}text", nil, client.WithMin(0))},
+			{client.ErrInvalid, client.Put("{e}text", nil, client.IfAbsent(), client.IfPresent())},
+			{client.ErrInvalid, client.Operation{}},
+		} {
+			_, err := c.Transact(ctx, []client.Operation{test.operation})
+			require.ErrorIs(t, err, test.expected)
+			require.ErrorIs(t, err, client.ErrNotApplied)
+			require.NotErrorIs(t, err, client.ErrUnknown)
+		}
+	})
+
+	t.Run("ScanCrossesPagesOfLargeValues", func(t *testing.T) {
+		const count = 10
+		value := bytes.Repeat([]byte("v"), 1<<20)
+		var group errgroup.Group
+		for index := range count {
+			group.Go(func() error {
+				_, err := c.Put(ctx, fmt.Sprintf("{s}/%d", index), value)
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+		index := 0
+		for record, err := range c.Scan(ctx, "{s}/") {
+			require.NoError(t, err)
+			require.Equal(t, fmt.Sprintf("{s}/%d", index), record.Key)
+			require.True(t, bytes.Equal(value, record.Value))
+			index++
+		}
+		require.Equal(t, count, index)
+	})
+}
+
+func TestClient_HasNoErrorsAndAppliesOnceThroughRestartsAndPauses(t *testing.T) {
+	const keyCount = 32
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
+	c := newClient(t, client.Config{Endpoints: cluster.GetEndpoints()})
+	var counts [keyCount]atomic.Int64
+	var isStopped atomic.Bool
+	group, ctx := errgroup.WithContext(t.Context())
+	for index := range counts {
+		group.Go(func() error {
+			for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
+				record, err := c.Increment(ctx, fmt.Sprint("counter", index), 1)
+				if expected := counts[index].Add(1); err != nil || record.Counter != expected {
+					return fmt.Errorf("counter %d is %d, expected %d: %w", index, record.Counter, expected, err)
+				}
+			}
+			return nil
+		})
+	}
+	for _, fault := range []struct {
+		nodeID       uint32
+		inject, undo func(uint32) error
+	}{{1, cluster.Terminate, cluster.Restart}, {2, cluster.Kill, cluster.Restart}, {3, cluster.Pause, cluster.Resume}} {
+		require.NoError(t, fault.inject(fault.nodeID))
+		for index := range counts {
+			target := counts[index].Load() + 2
+			waitUntil(t, "progress without the node", func() bool { return counts[index].Load() >= target || context.Cause(ctx) != nil })
+		}
+		require.NoError(t, fault.undo(fault.nodeID))
+		devtest.WaitReady(t, cluster)
+	}
+	isStopped.Store(true)
+	require.NoError(t, group.Wait())
+	require.Positive(t, c.GetStats().RetryCount)
+}
+
+func TestHTTP_RefusesWritesAndLinearizableReadsWithoutQuorum(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
+	n := newHTTPNode(cluster.GetNodes()[0])
+	n.requireStatus(t, 200, "PUT", "/v1/kv/key", "a")
+	n.requireStatus(t, 200, "GET", "/v1/kv/key?consistency=follower", "")
+	require.NoError(t, cluster.Kill(2))
+	require.NoError(t, cluster.Kill(3))
+	n.requireStatus(t, 503, "GET", "/v1/kv/key?timeout=300ms", "")
+	reply, err := n.trySend(t.Context(), "PUT", "/v1/kv/other?timeout=300ms", nil)
+	require.NoError(t, err)
+	require.Contains(t, []int{503, 504}, reply.status)
+	require.Equal(t, "a", n.requireStatus(t, 200, "GET", "/v1/kv/key?consistency=stale", "").body)
+}

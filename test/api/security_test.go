@@ -1,0 +1,294 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/security"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const secretValue = "secret-4111111111111111"
+
+// certificateDirectory is an output directory of "onelog cert".
+type certificateDirectory string
+
+func createCertificates(t *testing.T) certificateDirectory {
+	directory := t.TempDir()
+	for _, arguments := range []string{
+		"ca", "node node --host 127.0.0.1,localhost", "admin admin", "client monitor",
+		"client owner --read {a}/ --write {a}/", "client reader --read {a}/", "client writer --write {a}/", "client other --read {a}x --write {a}x",
+	} {
+		commandLine{}.requireStatus(t, 0, append([]string{"cert", "--dir", directory}, strings.Fields(arguments)...)...)
+	}
+	return certificateDirectory(directory)
+}
+
+func (d certificateDirectory) getFiles(name string) security.Files {
+	base := filepath.Join(string(d), name)
+	return security.Files{CA: filepath.Join(string(d), "ca.crt"), Certificate: base + ".crt", Key: base + ".key"}
+}
+
+func (d certificateDirectory) newCommandLine(name string) commandLine {
+	files := d.getFiles(name)
+	return commandLine{environment: []string{"ONELOG_TLS_CA=" + files.CA, "ONELOG_TLS_CERT=" + files.Certificate, "ONELOG_TLS_KEY=" + files.Key}}
+}
+
+func (d certificateDirectory) loadConfig(t *testing.T, name string) *tls.Config {
+	config, err := d.getFiles(name).LoadClientConfig()
+	require.NoError(t, err)
+	return config
+}
+
+func (s *serverProcess) newHTTPS(config *tls.Config) httpNode {
+	return httpNode{&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}, "https://" + s.httpAddress}
+}
+
+func (s *serverProcess) dialGRPC(t *testing.T, config *tls.Config) *grpc.ClientConn {
+	connection, err := rpc.Dialer{Network: network.TCP{}, TLS: config}.Dial(s.clientAddress)
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+// performHandshake returns the server's certificate, and whether the server
+// refused the client's. In TLS 1.3 the client learns that from its first read.
+func performHandshake(t *testing.T, address string, config *tls.Config) (certificate *x509.Certificate, isRefused bool) {
+	config = config.Clone()
+	config.NextProtos = []string{"h2"}
+	// By default a client withholds a certificate of a CA that the server does not name.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &append(config.Certificates, tls.Certificate{})[0], nil
+	}
+	connection, err := tls.Dial("tcp", address, config)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+	// An accepting server answers the end of the stream by closing, or with data.
+	_ = connection.CloseWrite()
+	_, err = connection.Read(make([]byte, 1))
+	return connection.ConnectionState().PeerCertificates[0], err != nil && strings.Contains(err.Error(), "remote error: tls")
+}
+
+type secureCluster struct {
+	certificateDirectory
+	servers   []*serverProcess
+	endpoints []string
+}
+
+func (c secureCluster) newClient(t *testing.T, name string) *client.Client {
+	return newClient(t, client.Config{Endpoints: c.endpoints, TLS: c.loadConfig(t, name)})
+}
+
+func TestSecurity(t *testing.T) {
+	c := secureCluster{certificateDirectory: createCertificates(t)}
+	for range 3 {
+		s := newServerProcess(t)
+		s.start(t, c.newCommandLine("node"), s.getArguments())
+		c.servers, c.endpoints = append(c.servers, s), append(c.endpoints, s.clientAddress)
+	}
+	endpoints := "--endpoints=" + strings.Join(c.endpoints, ",")
+	require.Contains(t, c.newCommandLine("owner").requireStatus(t, 1, "init", "--replicas", "3", endpoints).stderr, "requires an administrator")
+	c.newCommandLine("admin").requireStatus(t, 0, "init", "--shards", "4", "--replicas", "3", endpoints)
+	c.newCommandLine("owner").requireStatus(t, 0, "put", "{a}/secret", secretValue, endpoints)
+	c.newCommandLine("admin").requireStatus(t, 0, "status", endpoints)
+	commandLine{}.requireStatus(t, 1, "get", "{a}/secret", endpoints)
+
+	t.Run("ListenersRequireCertificates", c.testListeners)
+	t.Run("PrefixRolesHoldOnEveryProtocolAndNode", c.testPrefixRoles)
+	t.Run("StoredRepliesNeedPermission", c.testStoredReplies)
+	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
+	t.Run("FilesReloadWithoutRestart", c.testReload)
+	for _, s := range c.servers {
+		require.NotContains(t, s.readLog(t), secretValue)
+	}
+}
+
+func (c secureCluster) testListeners(t *testing.T) {
+	s, anonymous, foreign := c.servers[0], c.loadConfig(t, "admin"), c.loadConfig(t, "admin")
+	anonymous.Certificates, foreign.Certificates = nil, createCertificates(t).loadConfig(t, "node").Certificates
+	for _, address := range []string{s.clientAddress, s.httpAddress, s.peerAddress} {
+		for name, test := range map[string]struct {
+			config    *tls.Config
+			isRefused bool
+		}{
+			"no certificate": {anonymous, true},
+			"another CA":     {foreign, true},
+			"client":         {c.loadConfig(t, "owner"), address == s.peerAddress},
+			"administrator":  {c.loadConfig(t, "admin"), address == s.peerAddress},
+			"node":           {c.loadConfig(t, "node"), false},
+		} {
+			_, isRefused := performHandshake(t, address, test.config)
+			require.Equal(t, test.isRefused, isRefused, "%s at %s", name, address)
+		}
+	}
+	require.Contains(t, c.newCommandLine("admin").requireStatus(t, 1, newServerProcess(t).getArguments()...).stderr, "not a node certificate")
+	require.Contains(t, c.newCommandLine("node").requireStatus(t, 1, newServerProcess(t).getArguments("--advertise-host", "127.0.0.2")...).stderr, "does not cover")
+}
+
+func (c secureCluster) testPrefixRoles(t *testing.T) {
+	for name, roles := range map[string]struct{ canRead, canWrite bool }{
+		"admin": {true, true}, "owner": {true, true}, "reader": {true, false}, "writer": {false, true}, "other": {}, "monitor": {},
+	} {
+		goClient, config := c.newClient(t, name), c.loadConfig(t, name)
+		for index, test := range []struct {
+			isAllowed bool
+			operation *onelogv1.Operation
+			json      string
+		}{
+			{roles.canRead, &onelogv1.Operation{Type: request.Get}, `"get": {"key": "{a}/n"}`},
+			{roles.canWrite, &onelogv1.Operation{Type: request.Delete}, `"delete": {"key": "{a}/n"}`},
+			{roles.canRead && roles.canWrite, &onelogv1.Operation{Type: request.Increment}, `"increment": {"key": "{a}/n", "delta": 0}`},
+			{roles.canRead && roles.canWrite, &onelogv1.Operation{Type: request.Delete, Condition: onelogv1.Condition_CONDITION_VERSION}, `"delete": {"key": "{a}/n", "if_version": 0}`},
+		} {
+			test.operation.Key = []byte("{a}/n")
+			operations, identity := []*onelogv1.Operation{test.operation}, fmt.Sprint(name, index)
+			expectedCode := map[bool]codes.Code{true: codes.OK, false: codes.PermissionDenied}[test.isAllowed]
+			expectedStatuses := map[bool][]int{true: {200, 412}, false: {403}}[test.isAllowed]
+			err := client.GetError(goClient.Do(t.Context(), &onelogv1.Request{Operations: operations}))
+			require.Equal(t, !test.isAllowed, errors.Is(err, client.ErrPermissionDenied), "%s: %v", identity, err)
+			for _, s := range c.servers {
+				_, err := onelogv1.NewKVClient(s.dialGRPC(t, config)).Transact(t.Context(), &onelogv1.TransactRequest{Operations: operations, Idempotency: newIdempotency(identity)})
+				require.Equal(t, expectedCode, status.Code(err), "%s: %v", identity, err)
+				reply, err := s.newHTTPS(config).trySend(t.Context(), "POST", "/v1/txn", strings.NewReader(`{"operations": [{`+test.json+`}]}`), identityHeader, identity)
+				require.NoError(t, err)
+				require.Contains(t, expectedStatuses, reply.status, identity)
+			}
+		}
+		_, err := goClient.ScanPage(t.Context(), "{a}/", "", 0)
+		require.Equal(t, roles.canRead, err == nil, "%s: %v", name, err)
+	}
+	other := c.newClient(t, "other")
+	_, err := other.ScanPage(t.Context(), "{a}", "", 0)
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	_, err = other.Transact(t.Context(), []client.Operation{client.Put("{a}x", nil), client.Get("{a}/secret")})
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+}
+
+func (c secureCluster) testStoredReplies(t *testing.T) {
+	newTransaction := func(writtenKey, readKey string) []*onelogv1.Operation {
+		return []*onelogv1.Operation{{Type: request.Increment, Key: []byte(writtenKey), Delta: 1}, {Type: request.Get, Key: []byte(readKey)}}
+	}
+	ownerOperations, otherOperations := newTransaction("{a}/count", "{a}/secret"), newTransaction("{a}x", "{a}x")
+	session := &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
+	requireApplied := newOutcomeCheck(t, request.Applied)
+	for _, s := range c.servers {
+		transact := func(name string, in *onelogv1.TransactRequest) (*onelogv1.Response, error) {
+			return onelogv1.NewKVClient(s.dialGRPC(t, c.loadConfig(t, name))).Transact(t.Context(), in)
+		}
+		// The session is one and the same on the leader and through forwarding.
+		results := requireApplied(transact("owner", &onelogv1.TransactRequest{Operations: ownerOperations, Session: session}))
+		require.EqualValues(t, 1, results[0].Counter)
+		require.Equal(t, secretValue, string(results[1].Value))
+		require.Equal(t, "1", string(requireApplied(transact("other", &onelogv1.TransactRequest{Operations: otherOperations, Session: session}))[1].Value))
+
+		stored := &onelogv1.TransactRequest{Operations: ownerOperations, Idempotency: newIdempotency("stored")}
+		require.EqualValues(t, 2, requireApplied(transact("owner", stored))[0].Counter)
+		newRefusalCheck(t, codes.PermissionDenied, "no read permission")(transact("writer", stored))
+		stored.Operations = otherOperations
+		newRefusalCheck(t, codes.AlreadyExists, "idempotency key")(transact("other", stored))
+	}
+}
+
+func (c secureCluster) testAdministration(t *testing.T) {
+	s := c.servers[0]
+	for name, isAllowed := range map[string]bool{"admin": true, "node": true, "owner": false, "monitor": false} {
+		connection, n := s.dialGRPC(t, c.loadConfig(t, name)), s.newHTTPS(c.loadConfig(t, name))
+		_, statusErr := nodev1.NewNodeClient(connection).GetStatus(t.Context(), &nodev1.GetStatusRequest{})
+		_, drainErr := adminv1.NewAdminClient(connection).DrainNodes(t.Context(), &adminv1.NodeSelection{NodeIds: []uint32{99}})
+		stream, err := nodev1.NewNodeClient(connection).ReadShard(t.Context(), &nodev1.ShardRequest{ShardId: 1})
+		require.NoError(t, err)
+		_, readErr := stream.Recv()
+		for _, err := range []error{statusErr, drainErr, readErr} {
+			require.Equal(t, !isAllowed, status.Code(err) == codes.PermissionDenied, "%s: %v", name, err)
+		}
+		n.requireStatus(t, map[bool]int{true: 200, false: 403}[isAllowed], "GET", "/debug/pprof/heap", "")
+		n.requireStatus(t, 200, "GET", "/metrics", "")
+	}
+	for _, pattern := range []string{
+		`Node/Join principal=admin .* result=OK`,
+		`Admin/DrainNodes principal=admin .*99`,
+		`Node/ReadShard principal=owner .* result=PermissionDenied`,
+		`/debug/pprof/heap principal=admin`,
+	} {
+		require.Regexp(t, pattern, s.readLog(t))
+	}
+}
+
+func (c secureCluster) testReload(t *testing.T) {
+	s, files, next := c.servers[0], c.getFiles("node"), createCertificates(t)
+	connected, previous := c.newClient(t, "owner"), c.loadConfig(t, "admin")
+	replaceFile := func(path, source string) {
+		content, err := os.ReadFile(source)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	original, _ := performHandshake(t, s.httpAddress, previous)
+	commandLine{}.requireStatus(t, 0, "cert", "node", "node", "--host", "127.0.0.1", "--renew", "--dir", string(c.certificateDirectory))
+	for _, address := range []string{s.clientAddress, s.httpAddress, s.peerAddress} {
+		waitUntil(t, "renewed certificate", func() bool {
+			current, _ := performHandshake(t, address, previous)
+			return !current.Equal(original)
+		})
+	}
+
+	require.NoError(t, os.WriteFile(files.Key, []byte("truncated"), 0o600))
+	s.waitForLog(t, "TLS files are invalid")
+	s.newHTTPS(previous).requireStatus(t, 200, "GET", "/healthz", "")
+
+	// The last step of a CA rotation: the old CA is no longer trusted.
+	_, err := connected.Get(t.Context(), "{a}/secret")
+	require.NoError(t, err)
+	replaceFile(files.CA, next.getFiles("node").CA)
+	replaceFile(files.Certificate, next.getFiles("node").Certificate)
+	replaceFile(files.Key, next.getFiles("node").Key)
+	for _, s := range c.servers {
+		waitUntil(t, "new CA", func() bool {
+			_, err := s.newHTTPS(next.loadConfig(t, "admin")).trySend(t.Context(), "GET", "/healthz", nil)
+			return err == nil
+		})
+	}
+	for _, s := range c.servers {
+		for index := range 16 {
+			s.newHTTPS(next.loadConfig(t, "admin")).requireStatus(t, 200, "PUT", fmt.Sprint("/v1/kv/forwarded", index), "")
+		}
+	}
+	previous.RootCAs = next.loadConfig(t, "admin").RootCAs
+	_, isRefused := performHandshake(t, s.httpAddress, previous)
+	require.True(t, isRefused)
+	_, err = connected.Get(t.Context(), "{a}/secret")
+	require.NoError(t, err)
+}
+
+func TestCertificateCommand_RefusesBadInputAndProtectsKeys(t *testing.T) {
+	directory := string(createCertificates(t))
+	for message, arguments := range map[string]string{
+		"ca.crt exists": "ca", "admin.crt exists": "admin admin", "at least one host": "node second", "without a port": "node second --host a:7401",
+		`name "ca"`: "admin ca --renew", `name "../escape"`: "client ../escape", "not positive": "client second --validity 0s",
+	} {
+		require.Contains(t, commandLine{}.requireStatus(t, 1, append([]string{"cert", "--dir", directory}, strings.Fields(arguments)...)...).stderr, message)
+	}
+	require.Contains(t, commandLine{}.requireStatus(t, 1, "cert", "admin", "first", "--dir", t.TempDir()).stderr, "onelog cert ca")
+	info, err := os.Stat(filepath.Join(directory, "ca.key"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+}
