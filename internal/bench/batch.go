@@ -48,7 +48,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 					continue
 				}
 				slots <- struct{}{}
-				submitUntilAdmitted(deadlines.getContext(l.getTime()), l.target.Setup, item.request, func(response *onelogv1.Response) {
+				SubmitUntilAdmitted(deadlines.getContext(l.getTime()), l.target.Setup, item.request, func(response *onelogv1.Response) {
 					if operations := item.request.Operations; response.Outcome != outcomeApplied || len(response.Results) != len(operations) {
 						cancel(fmt.Errorf("key %s: %s with %d results: %s", operations[0].Key, response.Outcome, len(response.Results), response.Error.GetMessage()))
 					} else if item.visit != nil {
@@ -69,11 +69,11 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	return nil
 }
 
-// submitUntilAdmitted sends request again after each refusal for overload.
-func submitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.Request, done func(*onelogv1.Response)) {
+// SubmitUntilAdmitted sends request again after each refusal for overload.
+func SubmitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.Request, done func(*onelogv1.Response)) {
 	driver.Submit(ctx, request, func(response *onelogv1.Response) {
 		if classifyResponse(response) == resultRefused && ctx.Err() == nil {
-			time.AfterFunc(drawRetryDelay(), func() { submitUntilAdmitted(ctx, driver, request, done) })
+			time.AfterFunc(drawRetryDelay(), func() { SubmitUntilAdmitted(ctx, driver, request, done) })
 		} else {
 			done(response)
 		}

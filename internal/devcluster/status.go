@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -56,6 +58,33 @@ func (c *Cluster) GetStatuses(ctx context.Context) (map[uint32]*nodev1.NodeStatu
 	}
 	group.Wait()
 	return statuses, errors.Join(errs...)
+}
+
+// CheckReadiness fails unless the node's /readyz answers 200.
+func (c *Cluster) CheckReadiness(ctx context.Context, id uint32) error {
+	found, err := c.findMember(id)
+	if err != nil {
+		return err
+	}
+	address := url.URL{Scheme: "http", Host: found.HTTPAddress, Path: "/readyz"}
+	if c.dialer.TLS != nil {
+		address.Scheme = "https"
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{TLSClientConfig: c.dialer.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("/readyz of node %d answers %s", id, response.Status)
+	}
+	return nil
 }
 
 // WaitLeaders waits until every shard and the metadata group have a leader that

@@ -1,0 +1,134 @@
+package devcluster_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	waitTimeout  = time.Minute
+	pollInterval = 20 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+func TestCluster_ControlsNodesAndKeepsClusterFileCurrent(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, TLS: true})
+	killedPID := cluster.GetNodes()[0].PID
+	require.NoError(t, cluster.Kill(1))
+	require.False(t, cluster.IsRunning(1))
+	require.Error(t, cluster.CheckReadiness(t.Context(), 1))
+	require.NoError(t, cluster.Restart(1))
+	require.NoError(t, cluster.Terminate(2))
+	require.NoError(t, cluster.Restart(2))
+	require.NoError(t, cluster.Pause(3))
+	devtest.WaitReady(t, cluster)
+	require.NoError(t, cluster.Resume(3))
+	require.NoError(t, cluster.CheckReadiness(t.Context(), 1))
+	require.ErrorContains(t, cluster.Kill(4), "expected 1 to 3")
+
+	added, err := cluster.AddNode(t.Context())
+	require.NoError(t, err)
+	status, err := cluster.GetNodeStatus(t.Context(), added.ID)
+	require.NoError(t, err)
+	require.Zero(t, status.ClusterId)
+	require.NotEqual(t, nodev1.NodeStatus_STATE_ACTIVE, status.State)
+
+	nodes, err := devcluster.ReadFile(cluster.GetFilePath())
+	require.NoError(t, err)
+	require.Equal(t, cluster.GetNodes(), nodes)
+	require.NotEqual(t, killedPID, nodes[0].PID)
+
+	require.NoError(t, cluster.CheckProcesses())
+	require.NoError(t, syscall.Kill(added.PID, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return cluster.CheckProcesses() != nil }, waitTimeout, pollInterval)
+}
+
+func TestStart_ReportsNodeLogWhenNodeExits(t *testing.T) {
+	_, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: devtest.BuildBinary(t), DataDirectory: t.TempDir(), ServerArguments: []string{"--no-such-flag"},
+	})
+	require.ErrorContains(t, err, "unknown flag: --no-such-flag")
+}
+
+// startDev runs the dev command until it has written the cluster file.
+func startDev(t *testing.T, directory string) (*exec.Cmd, []devcluster.Node) {
+	t.Helper()
+	var output bytes.Buffer
+	dev := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "dev", "--data-dir", directory, "--", "--log-segment-size", "1MiB")
+	dev.Stdout, dev.Stderr = &output, &output
+	require.NoError(t, dev.Start())
+	t.Cleanup(func() {
+		_ = dev.Wait() // the test may have waited already
+		t.Log(output.String())
+	})
+	var nodes []devcluster.Node
+	require.Eventually(t, func() bool {
+		nodes, _ = devcluster.ReadFile(filepath.Join(directory, "cluster.json"))
+		return nodes != nil
+	}, waitTimeout, pollInterval)
+	return dev, nodes
+}
+
+func runCommand(t *testing.T, endpoint string, arguments ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, devtest.BuildBinary(t), append(arguments, "--endpoints", endpoint)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return string(output)
+}
+
+func isAnyListening(nodes []devcluster.Node) bool {
+	for _, node := range nodes {
+		if connection, err := net.Dial("tcp", node.ClientAddress); err == nil {
+			connection.Close()
+			return true
+		}
+	}
+	return false
+}
+
+func TestDev_ReopensDataAndEndsItsNodes(t *testing.T) {
+	// The first start chooses free ports, and keeps them reserved.
+	directory := t.TempDir()
+	first := devtest.StartCluster(t, devcluster.Options{DataDirectory: directory, NodeCount: 3})
+	runCommand(t, first.GetEndpoints()[0], "put", "greeting", "hello")
+	for _, node := range first.GetNodes() {
+		require.NoError(t, first.Kill(node.ID))
+	}
+	require.NoError(t, os.Remove(first.GetFilePath()))
+
+	dev, nodes := startDev(t, directory)
+	require.Len(t, nodes, 3)
+	require.Contains(t, runCommand(t, nodes[1].ClientAddress, "get", "greeting"), "hello")
+	output, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "dev", "--data-dir", directory).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), fmt.Sprintf("ports %d to", first.GetShape().BasePort))
+	require.FileExists(t, first.GetFilePath())
+
+	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, dev.Wait())
+	require.False(t, isAnyListening(nodes))
+
+	if runtime.GOOS == "linux" {
+		dev, nodes = startDev(t, directory)
+		require.NoError(t, dev.Process.Kill())
+		require.Eventually(t, func() bool { return !isAnyListening(nodes) }, waitTimeout, pollInterval)
+	}
+}
