@@ -2,16 +2,11 @@ package main
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
-	"math"
 	"os"
-	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/network"
@@ -40,18 +35,8 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	set := command.PersistentFlags()
 	set.StringSliceVar(&flags.endpoints, "endpoints", strings.Split(endpoints, ","), "client addresses of one or more nodes (also ONELOG_ENDPOINTS)")
 	set.BoolVar(&flags.json, "json", false, "print one JSON document on standard output")
-	addTLSFlags(set, &flags.tlsFiles)
+	settings.AddTLSFlags(set, &flags.tlsFiles)
 	return flags
-}
-
-func addTLSFlags(set *pflag.FlagSet, files *security.Files) {
-	addFlag := func(path *string, name, usage string) {
-		variable := settings.GetVariableName(name)
-		set.StringVar(path, name, os.Getenv(variable), usage+" (also "+variable+")")
-	}
-	addFlag(&files.CA, "tls-ca", "PEM `file` with the cluster's CA certificates")
-	addFlag(&files.Certificate, "tls-cert", "PEM `file` with the certificate to present")
-	addFlag(&files.Key, "tls-key", "PEM `file` with the certificate's private key")
 }
 
 func (f *clientFlags) getEndpoints() []string {
@@ -82,29 +67,5 @@ func printJSON(w io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
-// sizeValue is a pflag.Value for a byte count such as "1MiB". Use it as
-// flags.Var((*sizeValue)(&size), ...), where size is an int64.
-type sizeValue int64
-
-func (v *sizeValue) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size such as 64MiB", text)
-	}
-	*v = sizeValue(size)
-	return nil
-}
-
-// String returns the largest binary unit that represents the size exactly.
-func (v *sizeValue) String() string {
-	count, unit := int64(*v), ""
-	for _, larger := range []string{"KiB", "MiB", "GiB", "TiB"} {
-		if count == 0 || count%1024 != 0 {
-			break
-		}
-		count, unit = count/1024, larger
-	}
-	return strconv.FormatInt(count, 10) + unit
-}
-
-func (*sizeValue) Type() string { return "size" }
+// sizeValue is a flag for a byte count such as "1MiB".
+type sizeValue = settings.Size

@@ -1,153 +1,15 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-	"log/slog"
-	"net"
 	"os"
-	"runtime"
-	"runtime/debug"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
-
-	"github.com/dorellpay/onelog/internal/clock"
-	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/daemon"
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/network"
-	"github.com/dorellpay/onelog/internal/node"
-	"github.com/dorellpay/onelog/internal/security"
-	"github.com/dorellpay/onelog/internal/settings"
+	"github.com/dorellpay/onelog/internal/servercmd"
 )
 
-// gcPercent lets the heap grow to five times its live size, until the memory
-// budget limits it. With the collector off instead, an idle node would fill its
-// whole budget too.
-const gcPercent = 400
+func init() { rootCommand.AddCommand(servercmd.NewCommand(prepareServer)) }
 
-func init() { rootCommand.AddCommand(newServerCommand()) }
-
-type serverOptions struct {
-	config     daemon.Config
-	configFile string
-	tlsFiles   security.Files
-	isInsecure bool
-	cpuCount   int
-	logLevel   slog.Level
-	logsJSON   bool
-}
-
-func newServerCommand() *cobra.Command {
-	options := new(serverOptions)
-	command := &cobra.Command{
-		Use:   "server --data-dir DIRECTORY",
-		Short: "Run one node",
-		Long: `Run one node. A node with an empty data directory waits for "onelog init" or "onelog node add".
-
-Each flag can also be set in the environment (--data-dir is ONELOG_DATA_DIR) or in the
-configuration file (data-dir: VALUE). Flags override the environment, which overrides the file.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if err := settings.Apply(command.Flags(), os.Environ()); err != nil {
-				return err
-			}
-			if err := options.completeConfig(); err != nil {
-				return err
-			}
-			options.configureRuntime()
-			options.config.Node.Logger.Info("starting", "version", getVersion().Version, "pid", os.Getpid(), "data_dir", options.config.Node.DataDirectory)
-			return daemon.Run(command.Context(), options.config)
-		},
-	}
-	options.addFlags(command.Flags())
-	return command
-}
-
-func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
-	config := &o.config
-	flags.SortFlags = false
-	flags.StringVar(&o.configFile, settings.FileFlag, "", "YAML file with settings")
-	flags.StringVar(&config.Node.DataDirectory, "data-dir", "", "directory of the node's log and tables (required)")
-	flags.StringVar(&config.Node.ClusterName, "cluster-name", "onelog", "name of the cluster; the node refuses data and peers of another")
-	flags.StringVar(&config.Node.Zone, "zone", "", "failure domain, over which each shard's replicas are spread")
-	flags.StringVar(&config.ClientListenAddress, "client-address", "127.0.0.1:7401", "listen address for gRPC")
-	flags.StringVar(&config.HTTPListenAddress, "http-address", "127.0.0.1:7402", "listen address for HTTP")
-	flags.StringVar(&config.Node.PeerListenAddress, "peer-address", "127.0.0.1:7403", "listen address for Raft traffic")
-	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "host under which others reach this node (default: the host of each listen address)")
-	addTLSFlags(flags, &o.tlsFiles)
-	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listening beyond loopback without TLS, so that anyone who can connect is an administrator")
-
-	config.Node.MemoryBudget = node.DefaultMemoryBudget
-	flags.Var((*sizeValue)(&config.Node.MemoryBudget), "memory-budget", "memory of the whole process")
-	flags.Var((*sizeValue)(&config.Node.MemtableBudget), "memtable-budget", "memory for unflushed records (default: a fifth of the memory budget)")
-	flags.Var((*sizeValue)(&config.Node.LogSegmentSize), "log-segment-size", "size of one log file"+formatDefaultSize(node.DefaultLogSegmentSize))
-	flags.Var((*sizeValue)(&config.Node.LogReplayBudget), "log-replay-budget", "unflushed log that a restart may have to replay"+formatDefaultSize(node.DefaultLogReplayBudget))
-	flags.Var((*sizeValue)(&config.Node.LogRetentionBudget), "log-retention-budget", "log that is kept for lagging followers"+formatDefaultSize(node.DefaultLogRetentionBudget))
-	flags.Var((*sizeValue)(&config.Node.SnapshotRate), "snapshot-rate", "bytes per second for snapshots, in each direction"+formatDefaultSize(node.DefaultSnapshotRate))
-	flags.IntVar(&config.Node.WorkerCount, "workers", 0, "goroutines that run Raft groups (0: derived from --cpus)")
-	flags.IntVar(&o.cpuCount, "cpus", 0, "cores to use (0: all)")
-	flags.DurationVar(&config.Cluster.ReplacementDelay, "replacement-delay", cluster.DefaultReplacementDelay, "downtime after which a node's replicas are rebuilt elsewhere")
-	flags.DurationVar(&config.Cluster.ScrubInterval, "scrub-interval", cluster.DefaultScrubInterval, "duration of one comparison of all replicas (negative: off)")
-	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`level` of the messages on standard error: debug, info, warn or error")
-	flags.BoolVar(&o.logsJSON, "log-json", false, "write messages as JSON Lines")
-}
-
-// formatDefaultSize describes a default that the node applies, and may adapt to
-// the other sizes.
-func formatDefaultSize(size sizeValue) string { return " (default " + size.String() + ")" }
-
-// completeConfig validates the options, and connects config to the operating system.
-func (o *serverOptions) completeConfig() (err error) {
-	config := &o.config
-	switch {
-	case config.Node.DataDirectory == "":
-		return errors.New("--data-dir is required")
-	case config.Node.MemoryBudget == 0:
-		return errors.New("--memory-budget must be positive")
-	case o.cpuCount < 0 || config.Node.WorkerCount < 0 || config.Cluster.ReplacementDelay < 0:
-		return fmt.Errorf("--cpus %d, --workers %d and --replacement-delay %v must not be negative", o.cpuCount, config.Node.WorkerCount, config.Cluster.ReplacementDelay)
-	case o.tlsFiles.IsEnabled():
-		config.Credentials, err = security.LoadNodeCredentials(o.tlsFiles)
-	case !o.isInsecure:
-		err = requireLoopback(config.ClientListenAddress, config.HTTPListenAddress, config.Node.PeerListenAddress)
-	}
-	if err != nil {
-		return err
-	}
-	config.Node.FS, config.Node.Network, config.Node.Clock = disk.NewOS(), network.TCP{}, clock.System{}
-	handlerOptions := &slog.HandlerOptions{Level: o.logLevel}
-	config.Node.Logger = slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
-	if o.logsJSON {
-		config.Node.Logger = slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
-	}
-	config.Registry = prometheus.NewRegistry()
-	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+func prepareServer(config *daemon.Config) error {
+	config.Node.Logger.Info("starting", "version", getVersion().Version, "pid", os.Getpid(), "data_dir", config.Node.DataDirectory)
 	return nil
-}
-
-func requireLoopback(addresses ...string) error {
-	for _, address := range addresses {
-		host, _, err := net.SplitHostPort(address)
-		if err != nil {
-			return fmt.Errorf("invalid listen address: %w", err)
-		}
-		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return fmt.Errorf("listen address %q is beyond loopback: set --tls-ca, --tls-cert and --tls-key (see \"onelog cert\"), or --insecure", address)
-		}
-	}
-	return nil
-}
-
-func (o *serverOptions) configureRuntime() {
-	if o.cpuCount > 0 {
-		runtime.GOMAXPROCS(o.cpuCount)
-	}
-	debug.SetMemoryLimit(o.config.Node.MemoryBudget)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 }

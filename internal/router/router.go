@@ -39,6 +39,9 @@ type Config struct {
 	// IsForwarder marks a server's router. It adds no session identity, and never
 	// asks a node to forward, so a request is forwarded at most once.
 	IsForwarder bool
+	// AllowsForwarding asks nodes to forward every request instead of naming the
+	// leader. It costs a hop, so only the benchmark of forwarding sets it.
+	AllowsForwarding bool
 	// MaxOutstandingBytes bounds the memory of unanswered requests: see admit.
 	// 0 means DefaultMaxOutstandingBytes.
 	MaxOutstandingBytes int64

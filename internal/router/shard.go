@@ -93,7 +93,7 @@ func (s *shard) dispatch(c *call, now time.Duration) {
 	if now < c.retryAt {
 		return
 	}
-	next := attempt{call: c, number: c.state.Load() / 2}
+	next := attempt{call: c, number: c.state.Load() / 2, allowsForwarding: s.router.config.AllowsForwarding}
 	// A follower read alternates with the leader, which can always serve it.
 	if c.acceptsFollower && (c.failureCount%2 == 0 || !s.leader.isUsable()) {
 		table := s.router.table.Load()

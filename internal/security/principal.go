@@ -34,8 +34,8 @@ type Principal struct {
 	IsNode, IsAdministrator     bool
 	ReadPrefixes, WritePrefixes []string
 
-	// isUnauthenticated marks a caller of a listener without TLS.
-	isUnauthenticated bool
+	// IsUnauthenticated marks a caller of a listener without TLS.
+	IsUnauthenticated bool
 }
 
 // GetPrincipal returns the caller on a connection. state is nil for a listener
@@ -43,7 +43,7 @@ type Principal struct {
 func GetPrincipal(state *tls.ConnectionState) *Principal {
 	switch {
 	case state == nil:
-		return &Principal{Name: "unauthenticated", IsAdministrator: true, isUnauthenticated: true}
+		return &Principal{Name: "unauthenticated", IsAdministrator: true, IsUnauthenticated: true}
 	case len(state.VerifiedChains) == 0:
 		return new(Principal)
 	}
@@ -134,7 +134,7 @@ func (p *Principal) checkPrefix(role string, prefixes []string, key []byte) *one
 // without this a caller could fetch or discard another caller's results. A node
 // forwards IDs that are bound already.
 func (p *Principal) BindClientID(clientID uint64) uint64 {
-	if p.IsNode || p.isUnauthenticated {
+	if p.IsNode || p.IsUnauthenticated {
 		return clientID
 	}
 	digest := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, clientID), p.Name...))

@@ -25,8 +25,8 @@ const (
 	clientVariable = "ONELOG_ENDPOINTS"
 )
 
-// GetVariableName returns the environment variable of a flag.
-func GetVariableName(flagName string) string {
+// getVariableName returns the environment variable of a flag.
+func getVariableName(flagName string) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 

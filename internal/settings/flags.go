@@ -1,0 +1,53 @@
+package settings
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+
+	"github.com/dorellpay/onelog/internal/security"
+)
+
+// AddTLSFlags adds --tls-ca, --tls-cert and --tls-key, with defaults from the environment.
+func AddTLSFlags(set *pflag.FlagSet, files *security.Files) {
+	addFlag := func(path *string, name, usage string) {
+		variable := getVariableName(name)
+		set.StringVar(path, name, os.Getenv(variable), usage+" (also "+variable+")")
+	}
+	addFlag(&files.CA, "tls-ca", "PEM `file` with the cluster's CA certificates")
+	addFlag(&files.Certificate, "tls-cert", "PEM `file` with the certificate to present")
+	addFlag(&files.Key, "tls-key", "PEM `file` with the certificate's private key")
+}
+
+// Size is a pflag.Value for a byte count such as "1MiB". Use it as
+// flags.Var((*Size)(&size), ...), where size is an int64.
+type Size int64
+
+// Set implements pflag.Value.
+func (v *Size) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 64MiB", text)
+	}
+	*v = Size(size)
+	return nil
+}
+
+// String returns the largest binary unit that represents the size exactly.
+func (v *Size) String() string {
+	count, unit := int64(*v), ""
+	for _, larger := range []string{"KiB", "MiB", "GiB", "TiB"} {
+		if count == 0 || count%1024 != 0 {
+			break
+		}
+		count, unit = count/1024, larger
+	}
+	return strconv.FormatInt(count, 10) + unit
+}
+
+// Type implements pflag.Value.
+func (*Size) Type() string { return "size" }
