@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/sim/simnet"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -55,6 +56,8 @@ var faults = []fault{
 	{"held flush", (*injection).holdFlush},
 	{"leadership transfers", (*injection).transferLeaderships},
 	{"replica removal", (*injection).removeRandomReplica},
+	{"drain", (*injection).drainTarget},
+	{"slow workers", (*injection).delayWorkers},
 }
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -292,6 +295,12 @@ func (i *injection) holdFlush() {
 	i.target.heldShard.Store(noShard)
 }
 
+func (i *injection) delayWorkers() {
+	i.target.maxWorkerDelay.Store(int64(pickOne(i.random, 5*time.Millisecond, 100*time.Millisecond, time.Second)))
+	time.Sleep(i.duration)
+	i.target.maxWorkerDelay.Store(0)
+}
+
 func (i *injection) transferLeaderships() {
 	for range 8 {
 		shard, successor := i.drawShard(), pickOne(i.random, i.nodes...)
@@ -331,4 +340,45 @@ func (n *simNode) removeReplica(shard uint32, removed *simNode) error {
 	})
 	n.simulation.logEvent("ask %s to remove %s from shard %d: error %v", n.host, removed.host, shard, err)
 	return err
+}
+
+// callAdmin sends an Admin request to each node until the metadata leader accepts it.
+func (s *simulation) callAdmin(call func(context.Context, adminv1.AdminClient) (*adminv1.Plan, error)) (err error) {
+	for _, machine := range s.nodes {
+		connection, dialError := s.adminDialer.Dial(machine.getClientAddress())
+		if dialError != nil {
+			return dialError
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		_, err = call(ctx, adminv1.NewAdminClient(connection))
+		cancel()
+		if _ = connection.Close(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// drainTarget moves the target's replicas away, and later back. The cluster
+// refuses that unless it has a spare node.
+func (i *injection) drainTarget() {
+	i.mayHaveDrains.Store(true)
+	i.logEvent("drain %s: error %v", i.target.host, i.callAdmin(func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: []uint32{i.target.id}})
+	}))
+	time.Sleep(i.duration)
+	_ = i.addNodes(i.target.getClientAddress()) // healAndVerify repeats it.
+}
+
+func (s *simulation) addNodes(addresses ...string) error {
+	return s.callAdmin(func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.AddNodes(ctx, &adminv1.AddNodesRequest{ClientAddresses: addresses})
+	})
+}
+
+func (s *simulation) cancelDrains() error {
+	if !s.mayHaveDrains.Load() {
+		return nil
+	}
+	return s.addNodes(s.getEndpoints()...)
 }

@@ -38,6 +38,8 @@ type simNode struct {
 
 	clockOffset atomic.Int64 // a time.Duration
 	heldShard   atomic.Int64
+	// maxWorkerDelay, a time.Duration, bounds the pauses of the node's workers.
+	maxWorkerDelay atomic.Int64
 
 	mutex   sync.Mutex // never held while blocked
 	random  *rand.Rand
@@ -120,20 +122,34 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount,
-			HoldFlush: func(shard uint32) bool { return n.heldShard.Load() == int64(shard) && !current.isCrashed.Load() },
+			HoldFlush: func(shard uint32) bool {
+				// This runs on a worker, so a sleep acts like a descheduled thread.
+				time.Sleep(n.drawLatency(time.Duration(n.maxWorkerDelay.Load())))
+				return n.heldShard.Load() == int64(shard) && !current.isCrashed.Load()
+			},
 		},
 	}
 }
 
-// interceptOperation injects faults, and gives syncs a duration, so that a
-// crash can happen between a write and its sync.
-func (n *simNode) interceptOperation(current *process, operation simdisk.Operation) error {
+func (n *simNode) drawLatency(limit time.Duration) time.Duration {
 	n.mutex.Lock()
-	interceptor, latency := n.interceptor, 200*time.Microsecond+time.Duration(n.random.Int64N(int64(2*time.Millisecond)))
-	n.mutex.Unlock()
-	if operation.Kind == simdisk.KindSync && canBlock(operation) {
-		time.Sleep(latency)
+	defer n.mutex.Unlock()
+	return drawDuration(n.random, limit+1)
+}
+
+// interceptOperation injects faults. It gives syncs and reads a duration, so
+// that a crash can precede a sync, and a flush can overtake a read.
+func (n *simNode) interceptOperation(current *process, operation simdisk.Operation) error {
+	if operation.Kind != simdisk.KindWrite && canBlock(operation) {
+		limit := n.simulation.options.maxLogLatency
+		if isTableFile(operation.Path) {
+			limit = n.simulation.options.maxTableLatency
+		}
+		time.Sleep(n.drawLatency(limit))
 	}
+	n.mutex.Lock()
+	interceptor := n.interceptor
+	n.mutex.Unlock()
 	if interceptor == nil || current.isCrashed.Load() {
 		return nil
 	}
@@ -151,10 +167,11 @@ func isTableFile(path string) bool { return strings.HasPrefix(path, dataDirector
 // canBlock excludes the operations during which other goroutines of Pebble spin
 // or wait for a mutex: a sleep in them would stop simulated time.
 func canBlock(operation simdisk.Operation) bool {
-	if isTableFile(operation.Path) {
-		return operation.Kind == simdisk.KindSync && strings.HasSuffix(operation.Path, ".sst")
+	switch operation.Kind {
+	case simdisk.KindSync, simdisk.KindWrite, simdisk.KindRead, simdisk.KindSyncDirectory:
+		return true
 	}
-	return operation.Kind == simdisk.KindSync || operation.Kind == simdisk.KindWrite
+	return false
 }
 
 // handleExit acts as the node's supervisor.

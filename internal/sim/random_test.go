@@ -35,6 +35,11 @@ func drawOptions(seed uint64, random *rand.Rand) options {
 	options.replacementDelay = pickOne(random, 2*time.Second, time.Hour)
 	options.scrubInterval = pickOne(random, 5*time.Second, time.Hour)
 	options.workload.MaxValueSize = pickOne(random, 50, 500, 5000)
+	if random.IntN(2) == 0 {
+		options.workload.GroupCount, options.workload.MeanInterval = 1, 8*time.Millisecond
+	}
+	options.maxLogLatency = pickOne(random, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
+	options.maxTableLatency = pickOne(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
 	return options
 }
 

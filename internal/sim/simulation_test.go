@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,6 +54,7 @@ type options struct {
 	replayBudget, retentionBudget       int64
 	snapshotRate                        int64
 	replacementDelay, scrubInterval     time.Duration
+	maxLogLatency, maxTableLatency      time.Duration
 	workload                            history.Config
 }
 
@@ -64,6 +66,7 @@ func newOptions() options {
 		memoryBudget: 256 << 20, memtableBudget: 64 << 10,
 		segmentSize: 64 << 10, replayBudget: 512 << 10, retentionBudget: 1 << 20,
 		replacementDelay: time.Hour, scrubInterval: time.Hour,
+		maxLogLatency: 2 * time.Millisecond, maxTableLatency: time.Millisecond,
 		workload: history.Config{GroupCount: 3, MeanInterval: 60 * time.Millisecond},
 	}
 }
@@ -81,6 +84,8 @@ type simulation struct {
 	adminDialer rpc.Dialer
 	connections *cluster.Connections
 	monitor     *monitor
+	// mayHaveDrains is set once a drain was requested, whatever its outcome.
+	mayHaveDrains atomic.Bool
 
 	clientHosts  []string
 	clients      []*client.Client
@@ -126,6 +131,8 @@ func runBubble(t *testing.T, options options, scenario func(s *simulation)) resu
 		scenario(s)
 		s.healAndVerify()
 	})
+	// The scrub replaces a divergent replica, which would hide it from compareReplicas.
+	require.False(t, strings.Contains(s.log.getText(), "divergent"), "the scrub found a divergent replica")
 	report, err := history.Check(s.workload.GetHistory(), history.CheckOptions{OutputDirectory: outputDirectory})
 	require.NoError(t, err)
 	require.Zero(t, report.ViolationCount, "history check failed: %v", report)
@@ -268,6 +275,7 @@ func (s *simulation) healAll() {
 		machine.restoreDiskSpace()
 		machine.heldShard.Store(noShard)
 		machine.clockOffset.Store(0)
+		machine.maxWorkerDelay.Store(0)
 	}
 	s.startNodes()
 }
@@ -275,6 +283,7 @@ func (s *simulation) healAll() {
 // healAndVerify checks that the cluster recovers under load, without an operator.
 func (s *simulation) healAndVerify() {
 	s.healAll()
+	s.waitUntil(recoveryTimeout, "the end of all drains", s.cancelDrains)
 	s.waitUntilHealthy()
 	s.stopWorkload()
 	s.waitUntil(recoveryTimeout, "a write to every shard", s.writeToAllShards)
