@@ -11,6 +11,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/network"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.
 	// Only fault tests set it.
 	HoldFlush func(shard uint32) bool
+	// EngineTuning replaces the default tuning unless it is zero. Only tests set it.
+	EngineTuning engine.Tuning
 }
 
 // resolveDefaults fills the unset sizes so that they fit the ones that are set.

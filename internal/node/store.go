@@ -67,6 +67,7 @@ func (c *Config) buildLogOptions(d directory) logstore.Options {
 func (c *Config) buildEngineOptions(d directory) engine.Options {
 	return engine.Options{
 		FS: c.FS, Directory: d.joinPath(TablesName), Logger: c.Logger, CacheSize: c.getCacheSize(),
+		MemtableBudget: c.MemtableBudget, Tuning: c.EngineTuning,
 		OnCorruption: func(error) {}, OnFailure: func(error) {},
 	}
 }
