@@ -103,13 +103,20 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkAppend commits one batch at a time into recycled segments.
+// BenchmarkAppend commits one batch at a time into recycled segments, or into new
+// ones while their successors are being filled with zeros.
 func BenchmarkAppend(b *testing.B) {
 	for _, recordCount := range []int{8, 100, 2000} {
-		for _, bufferedWrites := range []bool{false, true} {
-			b.Run(fmt.Sprintf("records=%d/buffered=%t", recordCount, bufferedWrites), func(b *testing.B) {
-				g := newLoadGenerator(b, Options{ReplayBudget: 256 << 20, RetentionBudget: 1, BufferedWrites: bufferedWrites})
-				g.fillLog(2000)
+		for _, variant := range []string{"direct", "buffered", "new"} {
+			b.Run(fmt.Sprintf("records=%d/%s", recordCount, variant), func(b *testing.B) {
+				options := Options{ReplayBudget: 256 << 20, RetentionBudget: 1, BufferedWrites: variant == "buffered"}
+				if variant == "new" {
+					options.RetentionBudget = DefaultRetentionBudget
+				}
+				g := newLoadGenerator(b, options)
+				if variant != "new" {
+					g.fillLog(2000)
+				}
 				var latencies []time.Duration
 				before, cpuBefore := g.store.GetStats(), getCPUTime(b)
 				b.ReportAllocs()

@@ -113,7 +113,9 @@ func (x *logIndex) rollOver(next *segment) {
 	for _, id := range slices.Sorted(maps.Keys(x.shards)) {
 		shard := x.shards[id]
 		checkpoint = appendShardCheckpoint(checkpoint, id, shard)
+		shard.expectedLocationCount = 0
 		if i := len(shard.extents) - 1; i >= 0 && shard.extents[i].segment == full {
+			shard.expectedLocationCount = len(shard.extents[i].locations) * 5 / 4
 			full.footer.extents = append(full.footer.extents, footerExtent{
 				shard: id, firstIndex: shard.extents[i].firstIndex, previousSequence: shard.getPreviousSequence(i), locations: shard.extents[i].locations,
 			})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -91,9 +92,9 @@ func (d directory) readBodies(source extentSource, low, high uint64, maxBytes in
 		for ; count < len(locations) && (count == 0 || maxBytes > 0); count++ {
 			maxBytes -= int64(locations[count].size)
 		}
+		prefetchBodies(file, locations[:count])
 		var data []byte
-		for start, end := 0, 0; start < count; start = end {
-			end = findReadEnd(locations[:count], start)
+		for start, end := range groupReads(locations[:count]) {
 			offset := int64(locations[start].offset)
 			if data, err = readRange(file, offset, locations[end-1].getEnd()-offset, data); err != nil {
 				return err
@@ -106,14 +107,28 @@ func (d directory) readBodies(source extentSource, low, high uint64, maxBytes in
 	})
 }
 
-// findReadEnd returns the end of the locations that share a read with locations[start].
-func findReadEnd(locations []location, start int) int {
-	end := start + 1
-	for end < len(locations) && int64(locations[end].offset)-locations[end-1].getEnd() <= maxReadGap &&
-		locations[end].getEnd()-int64(locations[start].offset) <= maxReadSize {
-		end++
+// prefetchBodies starts all the reads at once. A shard's records are too far
+// apart for the kernel's readahead, so each would wait for the device in turn.
+func prefetchBodies(file vfs.File, locations []location) {
+	for start, end := range groupReads(locations) {
+		offset := int64(locations[start].offset)
+		_ = file.Prefetch(offset, locations[end-1].getEnd()-offset) // The read reports any error.
 	}
-	return end
+}
+
+// groupReads yields the bounds of each run of locations that share one read.
+func groupReads(locations []location) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start, end := 0, 1; end <= len(locations); end++ {
+			if end == len(locations) || int64(locations[end].offset)-locations[end-1].getEnd() > maxReadGap ||
+				locations[end].getEnd()-int64(locations[start].offset) > maxReadSize {
+				if !yield(start, end) {
+					return
+				}
+				start = end
+			}
+		}
+	}
 }
 
 // visitEntries visits the entries from low to high, inclusive, of the body at l.

@@ -21,7 +21,7 @@ type replayExtent struct {
 // Replay visits, for each shard in after, the live entries with an index above
 // after[shard], in index order per shard. It reads only the files that hold
 // them, each with one sequential read. data is valid during the call only.
-// Replay is for startup: call it before the first Submit or SetNodeState.
+// Replay is for startup: call it before the first Submit.
 func (s *Store) Replay(after map[uint32]uint64, visit func(shard uint32, index, term uint64, entryType raftpb.EntryType, data []byte) error) error {
 	s.mutex.Lock()
 	s.isReplaying = true

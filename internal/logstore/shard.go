@@ -54,6 +54,8 @@ type shardState struct {
 	ShardLog
 	flushedIndex uint64
 	extents      []extent
+	// expectedLocationCount sizes the next extent, so that it rarely has to grow.
+	expectedLocationCount int
 }
 
 // countExtentsBefore returns the number of extents that start before index.
@@ -101,7 +103,7 @@ func (s *shardState) appendEntries(r *record, frame []byte, active *segment, fra
 		s.discardFrom(r.index, r.previousSequence)
 	}
 	if count := len(s.extents); count == 0 || s.extents[count-1].segment != active {
-		s.extents = append(s.extents, extent{segment: active, firstIndex: r.index})
+		s.extents = append(s.extents, extent{segment: active, firstIndex: r.index, locations: make([]location, 0, s.expectedLocationCount)})
 	}
 	last := &s.extents[len(s.extents)-1]
 	last.locations = append(last.locations, location{span{uint32(frameOffset) + uint32(r.bodyOffset), uint32(r.bodySize), r.bodyChecksum}, r.index})

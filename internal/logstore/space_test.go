@@ -202,6 +202,20 @@ func TestStore_MovesEntriesAgainWhenFlushedIndexIsNotRestored(t *testing.T) {
 	})
 }
 
+func TestSetNodeState_MovesNothingBeforeFlushedIndexesAreSet(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.writeFlushed(1, 2*testRetention+8<<10)
+		h.close()
+		store, err := h.tryOpen()
+		require.NoError(t, err)
+		store.SetNodeState([]byte("state"))
+		time.Sleep(time.Second)
+		require.NoError(t, store.Close())
+		require.EqualValues(t, 1, store.GetStats().SyncCount)
+		require.Zero(t, store.GetStats().MovedBytes)
+	})
+}
+
 func TestGetFlushCandidates_ListsOldestFirstBeforeEntriesAreMoved(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.append(2, 0, 100)

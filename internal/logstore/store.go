@@ -47,9 +47,8 @@ type Store struct {
 	index logIndex
 	// counters holds the cumulative fields of Stats.
 	counters Stats
-	// Until the first write, flushed indexes may be unset. Segments are neither
-	// moved nor dropped before it, or during Replay.
-	hasWritten, isReplaying bool
+	// Segments are moved or dropped only after isTruncationEnabled, and not during Replay.
+	isTruncationEnabled, isReplaying bool
 	// spareBytes is the size of the segments in spares.
 	spareBytes int64
 

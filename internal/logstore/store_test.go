@@ -1,16 +1,20 @@
 package logstore
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
@@ -134,6 +138,53 @@ func TestReadEntries_ReportsNoCorruptionWhenFileIsReusedDuringRead(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestReadEntries_ReturnsCorrectEntriesDuringAppendsAndTruncation(t *testing.T) {
+	store, err := Open(newTestOptions(simdisk.New(1).Mount()))
+	require.NoError(t, err)
+	const shardCount, entryCount = 3, 1500
+	encodeData := func(id uint32, index uint64) []byte { return fmt.Appendf(nil, "%d/%0300d", id, index) }
+	var group errgroup.Group
+	for id := range uint32(shardCount) {
+		var durableIndex atomic.Uint64
+		indexes := make(chan uint64, entryCount)
+		group.Go(func() error {
+			defer close(indexes)
+			var batch Batch
+			batch.Reset(id, 1, HardState{}, 0, 0)
+			for index := uint64(1); index <= entryCount; index++ {
+				batch.Append(id, HardState{}, newEntries(index, []byte("overwritten")))
+				batch.Append(id, HardState{}, newEntries(index, encodeData(id, index)))
+				if err := store.WaitDurable(t.Context(), store.Submit(&batch)); err != nil {
+					return err
+				}
+				durableIndex.Store(index)
+				indexes <- index
+				if index%(1+uint64(id)*200) == 0 {
+					store.SetFlushedIndex(id, index)
+				}
+			}
+			return nil
+		})
+		group.Go(func() error {
+			for index := range indexes {
+				entries, err := store.ReadEntries(id, index-min(index-1, index*7%150), durableIndex.Load()+1, 4000)
+				if err != nil && !isTruncated(err) {
+					return err
+				}
+				for _, entry := range entries {
+					if !bytes.Equal(entry.Data, encodeData(id, entry.GetIndex())) {
+						return fmt.Errorf("shard %d: entry %d holds %q", id, entry.GetIndex(), entry.Data)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Positive(t, store.GetStats().TruncatedSegmentCount)
+	require.NoError(t, store.Close())
 }
 
 func TestReplay_ReadsOnlyFilesWithRequestedEntries(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 // canDrop reports whether a segment is free to go once its entries are. The
 // newest sealed segment stays, because recovery starts from its checkpoint.
 func (m *maintainer) canDrop(target *segment) bool {
-	return m.store.hasWritten && !m.store.isReplaying && target.sequence < m.control.sealedSequence
+	return m.store.isTruncationEnabled && !m.store.isReplaying && target.sequence < m.control.sealedSequence
 }
 
 // getMinLogOffset returns the logOffset below which segments exceed the retention

@@ -88,11 +88,8 @@ func (w *writer) waitForBatch(batch *Batch) bool {
 // writeBatch writes the records as one frame, unless they exceed the size of one.
 func (w *writer) writeBatch(records []record, bodies []byte) error {
 	s := w.store
-	if !s.hasWritten {
-		s.mutex.Lock()
-		s.hasWritten = true
-		s.mutex.Unlock()
-		signal(s.maintainer.wake)
+	if records[0].kind != kindNodeState {
+		w.enableTruncation()
 	}
 	sizeLimit := int(min(maxFrameSize, s.options.SegmentSize/2))
 	for len(records) > 0 {
@@ -117,6 +114,17 @@ func (w *writer) writeBatch(records []record, bodies []byte) error {
 		w.buffer = nil
 	}
 	return nil
+}
+
+// enableTruncation runs at the first submission, when the node has set the
+// flushed indexes, or earlier if node states need more space.
+func (w *writer) enableTruncation() {
+	if s := w.store; !s.isTruncationEnabled {
+		s.mutex.Lock()
+		s.isTruncationEnabled = true
+		s.mutex.Unlock()
+		signal(s.maintainer.wake)
+	}
 }
 
 func getFrameSizeBound(recordCount, bodySize int) int {
@@ -223,6 +231,7 @@ func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
 func (w *writer) rollOver() error {
 	s := w.store
 	defer s.queue.setWriterSpaceError(nil)
+	w.enableTruncation()
 	for {
 		select {
 		case w.active = <-s.spares:
@@ -257,6 +266,7 @@ func (w *writer) writeWhenSpaceAllows(padded []byte) error {
 		if err := w.reportSpaceError(err); err != nil {
 			return err
 		}
+		w.enableTruncation()
 		signal(s.maintainer.wake)
 		select {
 		case <-time.After(spaceRetryInterval):
