@@ -226,7 +226,7 @@ func (d *dataCommand) readInput(path string, limit int) ([]byte, error) {
 	}
 	content, err := io.ReadAll(io.LimitReader(input, int64(limit)+1))
 	if len(content) > limit {
-		return nil, newRefusalError(request.NewTooLargeError("the part of the input that was read, in bytes,", len(content), limit))
+		return nil, newRefusalError(request.NewTooLargeError("size in bytes of the input so far", len(content), limit))
 	}
 	return content, err
 }

@@ -83,6 +83,17 @@ func TestSubmit_SendsNoDuplicateWhenLeaderIsSlow(t *testing.T) {
 	})
 }
 
+func TestSubmit_FailsOverPromptlyAfterLongWaitForSlowLeader(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(servertest.Attempt) {})
+		responses := f.submitWrites(1, 1, time.Minute+300*time.Millisecond)
+		time.Sleep(time.Minute)
+		f.SetHandler(servertest.NewLeaderHandler(3))
+		f.Nodes[1].Process.Kill()
+		requireAppliedBy(t, 3, <-responses)
+	})
+}
+
 func TestSubmit_HoldsRequestsWhileShardHasNoLeader(t *testing.T) {
 	for name, handler := range map[string]servertest.Handler{
 		"no hint":        servertest.NewLeaderHandler(0),

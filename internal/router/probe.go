@@ -11,9 +11,10 @@ const (
 	// The interval between a shard's probes is a fraction of the time that its
 	// oldest call has waited: 1/urgentProbeDivisor without a usable leader, and
 	// 1/slowProbeDivisor when the leader's node responds but the call is slow.
-	urgentProbeDivisor = 16
-	slowProbeDivisor   = 4
-	maxProbeInterval   = 250 * time.Millisecond
+	urgentProbeDivisor     = 16
+	slowProbeDivisor       = 4
+	maxUrgentProbeInterval = 250 * time.Millisecond
+	maxSlowProbeInterval   = time.Second
 	// wideSearchDelay is the wait after which the placement is suspected to be stale.
 	wideSearchDelay = 500 * time.Millisecond
 	// relayDelay is how long a leader must be unusable before another node is
@@ -23,14 +24,17 @@ const (
 )
 
 // probeReplicas asks the next replica who leads the shard, if a probe is due.
-func (s *shard) probeReplicas(now, waited time.Duration, isUrgent bool) {
-	if now < s.nextProbeAt {
+// The shard has at least one call.
+func (s *shard) probeReplicas(now time.Duration, isUrgent bool) {
+	waited := now - s.head.startedAt
+	interval := min(waited/slowProbeDivisor, maxSlowProbeInterval)
+	if isUrgent {
+		interval = min(max(waited/urgentProbeDivisor, sweepInterval/2), maxUrgentProbeInterval)
+	}
+	if s.probedAt != 0 && now-s.probedAt < interval {
 		return
 	}
-	s.nextProbeAt = now + waited/slowProbeDivisor
-	if isUrgent {
-		s.nextProbeAt = now + min(max(waited/urgentProbeDivisor, sweepInterval/2), maxProbeInterval)
-	}
+	s.probedAt = now
 	s.probeCursor++
 	table := s.router.table.Load()
 	s.sendProbe(table.findUsableLink(table.getReplicas(s.id), s.probeCursor, s.leader), false, now)

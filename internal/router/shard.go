@@ -32,7 +32,7 @@ type shard struct {
 	relay      *link
 	relayUntil time.Duration
 
-	nextProbeAt time.Duration
+	probedAt    time.Duration
 	probeCursor uint32
 }
 
@@ -106,7 +106,7 @@ func (s *shard) dispatch(c *call, now time.Duration) {
 	case s.relay.isUsable() && now < s.relayUntil:
 		c.link, next.allowsForwarding = s.relay, true
 	default:
-		s.probeReplicas(now, now-c.startedAt, true)
+		s.probeReplicas(now, true)
 		return
 	}
 	c.dispatchedAt = now
@@ -233,6 +233,8 @@ func (s *shard) abandon(c *call, reason error) *call {
 	}
 	if c.response != nil {
 		failure.Message += "; last error: " + c.response.Error.Message
+	} else if c.link == nil && s.leader != nil && s.leader.failure.Load() != nil {
+		failure.Message += "; last error: " + s.leader.getFailure().Message
 	}
 	c.withdrawUnanswered()
 	s.finish(c, request.NewRefusal(0, failure))

@@ -66,7 +66,8 @@ func (s *shard) sweep(now time.Duration) (ended []*call, isActive bool) {
 	if s.router.isClosed.Load() {
 		return nil, false
 	}
-	for c, next := s.head, s.head; c != nil; c = next {
+	for next := s.head; next != nil; {
+		c := next
 		next = c.next
 		if reason := c.getEndReason(now); reason != nil {
 			ended = append(ended, s.abandon(c, reason))
@@ -101,6 +102,6 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 		c.withdrawUnanswered()
 		s.router.retryCount.Add(1)
 	default:
-		s.probeReplicas(now, waited, !isUsable)
+		s.probeReplicas(now, !isUsable)
 	}
 }

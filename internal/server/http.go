@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 	"strings"
 	"time"
 
@@ -107,8 +108,10 @@ type jsonReply interface {
 }
 
 func writeJSON[Reply jsonReply](w http.ResponseWriter, code int, reply Reply) {
+	// These types always marshal, and a write fails only if the client has gone.
+	body, _ := json.Marshal(reply)
 	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
 	w.WriteHeader(code)
-	// The only possible error is that the client has gone.
-	_ = json.NewEncoder(w).Encode(reply)
+	_, _ = w.Write(append(body, '\n'))
 }

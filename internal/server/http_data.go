@@ -16,6 +16,9 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// discardTimeout bounds how long a refused body is read and discarded.
+const discardTimeout = 2 * time.Second
+
 // route is one method on one path of the data API.
 type route struct {
 	method string
@@ -67,9 +70,16 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	startTime := time.Now()
-	message, response := s.executeHTTP(w, r, route)
+	body, reservedBytes, failure := s.readBody(w, r, route)
+	defer s.bodyBytes.Release(reservedBytes)
+	if failure != nil {
+		s.metrics.http.countResponses(request.NewRefusal(0, failure))
+		refuseBody(w, r, failure)
+		return
+	}
+	message, response := s.executeHTTP(r, route, body)
 	s.metrics.http.observeResponse(response, startTime)
-	// The server resets the deadlines for the connection's next request.
+	// The server resets the deadline for the connection's next request.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
 	if response.Outcome == request.Applied {
 		route.encode(w, message, response)
@@ -78,22 +88,7 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) executeHTTP(w http.ResponseWriter, r *http.Request, route *route) (*onelogv1.Request, *onelogv1.Response) {
-	var body []byte
-	if r.ContentLength != 0 {
-		reservedBytes := r.ContentLength
-		if reservedBytes < 0 {
-			reservedBytes = route.maxBodySize
-		}
-		failure := s.reserveBody(reservedBytes, route)
-		if failure == nil {
-			defer s.bodyBytes.Release(reservedBytes)
-			body, failure = readBody(w, r, route)
-		}
-		if failure != nil {
-			return nil, request.NewRefusal(0, failure)
-		}
-	}
+func (s *Server) executeHTTP(r *http.Request, route *route, body []byte) (*onelogv1.Request, *onelogv1.Response) {
 	message, timeout, failure := route.decodeRequest(r, body)
 	if failure != nil {
 		return nil, request.NewRefusal(0, failure)
@@ -103,29 +98,43 @@ func (s *Server) executeHTTP(w http.ResponseWriter, r *http.Request, route *rout
 	return message, s.execute(ctx, security.GetPrincipal(r.TLS), message)
 }
 
-func (s *Server) reserveBody(size int64, route *route) *onelogv1.Error {
-	if size > route.maxBodySize {
-		return request.NewTooLargeError("body size in bytes", int(size), int(route.maxBodySize))
+// readBody reads a body that fits the route and the budget. The caller must
+// release reservedBytes from s.bodyBytes.
+func (s *Server) readBody(w http.ResponseWriter, r *http.Request, route *route) (body []byte, reservedBytes int64, failure *onelogv1.Error) {
+	switch reservedBytes = r.ContentLength; {
+	case reservedBytes == 0:
+		return nil, 0, nil
+	case reservedBytes > route.maxBodySize:
+		return nil, 0, request.NewTooLargeError("body size in bytes", int(reservedBytes), int(route.maxBodySize))
+	case reservedBytes < 0:
+		reservedBytes = route.maxBodySize
 	}
-	if !s.bodyBytes.TryAcquire(size) {
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "concurrent request bodies exceed %d bytes", s.config.BufferBudget)
+	if !s.bodyBytes.TryAcquire(reservedBytes) {
+		return nil, 0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "concurrent request bodies exceed %d bytes", s.config.BufferBudget)
 	}
-	return nil
-}
-
-func readBody(w http.ResponseWriter, r *http.Request, route *route) ([]byte, *onelogv1.Error) {
-	// A deadline that passed after the body would cancel the request's context.
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
 	body, err := io.ReadAll(io.LimitReader(r.Body, route.maxBodySize+1))
-	switch {
-	case err != nil:
-		return nil, request.NewInvalidError("read request body: %v", err)
-	case int64(len(body)) > route.maxBodySize:
-		return nil, request.NewTooLargeError("the part of the chunked body that was read, in bytes,", len(body), int(route.maxBodySize))
-	}
+	// A deadline that passed after the body would cancel the request's context.
 	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	if err != nil {
+		failure = request.NewInvalidError("read request body: %v", err)
+	} else if int64(len(body)) > route.maxBodySize {
+		failure = request.NewTooLargeError("size in bytes of the chunks so far", len(body), int(route.maxBodySize))
+	}
+	return body, reservedBytes, failure
+}
+
+// refuseBody replies at once, and then discards the body for a while. Many clients
+// read the reply only after they have sent everything, and would see a reset.
+func refuseBody(w http.ResponseWriter, r *http.Request, failure *onelogv1.Error) {
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(discardTimeout))
+	w.Header().Set("Connection", "close")
+	writeRefusal(w, failure)
+	if controller.Flush() == nil {
+		_, _ = io.Copy(io.Discard, r.Body)
+	}
 }
 
 func setETag(w http.ResponseWriter, version uint64) {

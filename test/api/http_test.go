@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -200,6 +202,16 @@ func testBadHTTPInput(t *testing.T, n httpNode) {
 	chunked, err := n.trySend(t.Context(), "PUT", text, io.MultiReader(strings.NewReader(strings.Repeat("v", 1<<20+1))))
 	require.NoError(t, err)
 	require.Equal(t, http.StatusRequestEntityTooLarge, chunked.status)
+	// Request.Write sends the whole body before anything is read.
+	connection, err := net.Dial("tcp", strings.TrimPrefix(n.baseURL, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	oversized, err := http.NewRequest(http.MethodPut, n.baseURL+text, strings.NewReader(strings.Repeat("v", 16<<20)))
+	require.NoError(t, err)
+	require.NoError(t, oversized.Write(connection))
+	statusLine, err := bufio.NewReader(connection).ReadString('\n')
+	require.NoError(t, err)
+	require.Contains(t, statusLine, "413")
 	for key, etag := range etags {
 		require.Equal(t, etag, n.requireStatus(t, 200, "GET", "/v1/kv/"+key, "").header.Get("ETag"))
 	}

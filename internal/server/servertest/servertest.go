@@ -31,8 +31,9 @@ import (
 )
 
 const (
-	// NodeCount nodes, with hosts "node1" and so on, each hold all ShardCount shards.
-	NodeCount  = 3
+	// NodeCount is the number of nodes. Their hosts are "node1" and so on.
+	NodeCount = 3
+	// ShardCount is the number of shards. Every node holds all of them.
 	ShardCount = 4
 	// ClientHost is the host of all clients.
 	ClientHost = "client"
