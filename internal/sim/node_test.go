@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,7 +123,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			DataDirectory: dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
-			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount,
+			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
 			HoldFlush: func(shard uint32) bool {
 				// This runs on a worker, so a sleep acts like a descheduled thread.
 				time.Sleep(n.drawLatency(time.Duration(n.maxWorkerDelay.Load())))
@@ -164,14 +166,24 @@ func (n *simNode) interceptOperation(current *process, operation simdisk.Operati
 func isLogFile(path string) bool   { return strings.HasPrefix(path, dataDirectory+"/log/") }
 func isTableFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/tables") }
 
-// canBlock excludes the operations during which other goroutines of Pebble spin
-// or wait for a mutex: a sleep in them would stop simulated time.
+// canBlock reports whether the calling goroutine may sleep in operation. During
+// an ingestion Pebble reads tables with its mutex held, and a sleep there would
+// stop simulated time.
 func canBlock(operation simdisk.Operation) bool {
 	switch operation.Kind {
-	case simdisk.KindSync, simdisk.KindWrite, simdisk.KindRead, simdisk.KindSyncDirectory:
+	case simdisk.KindSync, simdisk.KindWrite, simdisk.KindSyncDirectory:
 		return true
+	case simdisk.KindRead:
+		return !isTableFile(operation.Path) || isCalledFrom("pebble/v2.(*Iterator).")
 	}
 	return false
+}
+
+func isCalledFrom(functionName string) bool {
+	var counters [64]uintptr
+	return slices.ContainsFunc(counters[:runtime.Callers(0, counters[:])], func(counter uintptr) bool {
+		return strings.Contains(runtime.FuncForPC(counter).Name(), functionName)
+	})
 }
 
 // handleExit acts as the node's supervisor.

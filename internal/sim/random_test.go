@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 )
 
@@ -20,7 +23,7 @@ const (
 
 // coverageCounters name the mechanisms that the quick set must exercise.
 var coverageCounters = []string{
-	flushCounter, snapshotCounter, "log_truncated_segments", "log_moved_bytes", "compaction_bytes",
+	flushCounter, snapshotCounter, "log_truncated_segments", "log_moved_bytes", "compaction_bytes", "expiry_bytes",
 	"elections", "leadership_transfers", "membership_changes", "replicas_erased",
 }
 
@@ -40,6 +43,13 @@ func drawOptions(seed uint64, random *rand.Rand) options {
 	}
 	options.maxLogLatency = pickOne(random, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
 	options.maxTableLatency = pickOne(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond)
+	if random.IntN(2) == 0 {
+		// Compactions, expiry rewrites and key filters then start at kilobytes.
+		tuning := engine.GetDefaultTuning()
+		tuning.Level0Depth, tuning.TableSize, tuning.BlockSize, tuning.MinMissCount = 4, 32<<10, 1<<10, 1
+		tuning.ExpiredPercent, tuning.MinExpiredBytes, tuning.RewriteChunkSize = 5, 1, 16<<10
+		options.engineTuning = tuning
+	}
 	return options
 }
 
@@ -51,6 +61,7 @@ func (s *simulation) runFaultSchedule(random *rand.Rand) {
 	rollbackRound, rollbackTarget := 1+random.IntN(12), pickOne(random, s.nodes...)
 	backupRound := random.IntN(rollbackRound)
 	var backup *simdisk.Disk
+	defer runInBackground(s.ctx, s.writeExpiringRecords)()
 	for round, endTime := 0, time.Now().Add(faultDuration); time.Now().Before(endTime) && !s.t.Failed(); round++ {
 		time.Sleep(drawDuration(random, 1500*time.Millisecond))
 		_ = s.checkHealth() // A success releases the monitor's reservations.
@@ -77,6 +88,16 @@ func (s *simulation) runFaultSchedule(random *rand.Rand) {
 			})
 		}
 		injections.Wait()
+	}
+}
+
+// writeExpiringRecords gives the engines expired records to reclaim. The
+// replica checksums cover them.
+func (s *simulation) writeExpiringRecords(ctx context.Context) {
+	for index := 0; cluster.Sleep(ctx, 200*time.Millisecond) == nil; index++ {
+		put := newPut(fmt.Appendf(nil, "token-%d", index), string(make([]byte, 2<<10)))
+		put.Operations[0].TtlMs = 1500
+		s.sendThroughClient(put, time.Second)
 	}
 }
 

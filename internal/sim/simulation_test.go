@@ -20,6 +20,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/history"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
@@ -55,6 +56,7 @@ type options struct {
 	snapshotRate                        int64
 	replacementDelay, scrubInterval     time.Duration
 	maxLogLatency, maxTableLatency      time.Duration
+	engineTuning                        engine.Tuning
 	workload                            history.Config
 }
 
