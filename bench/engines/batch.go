@@ -66,15 +66,21 @@ func openBatchStore(c config) (*batchStore, error) {
 		Logger:                     quietLogger{pebble.DefaultLogger},
 	}
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:    c.tuning.BlockSize,
-		FilterPolicy: bloom.FilterPolicy(10),
-		Compression:  func() *sstable.CompressionProfile { return c.tuning.Compression },
+		BlockSize:      c.tuning.BlockSize,
+		IndexBlockSize: 8 * c.tuning.BlockSize,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return c.tuning.Compression },
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = c.tuning.TableSize
 	}
 	options.Experimental.L0CompactionConcurrency = c.tuning.Level0Depth + 2
 	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: c.separateValues, MinimumSize: tokenSize, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.2,
+		}
+	}
 	db, err := pebble.Open(c.directory, options)
 	if err != nil {
 		return nil, err
@@ -187,9 +193,9 @@ func (s *batchStore) getCounters() counters {
 		metrics.WAL.BytesWritten = 0
 	}
 	return counters{
-		wal: metrics.WAL.BytesWritten, flush: metrics.Levels[0].TableBytesFlushed,
-		compaction: metrics.Total().TableBytesCompacted,
-		tableBytes: metrics.Table.Local.LiveSize, level0Depth: uint64(metrics.Levels[0].Sublevels),
+		wal: metrics.WAL.BytesWritten, flush: metrics.Levels[0].TableBytesFlushed + metrics.Levels[0].BlobBytesFlushed,
+		compaction: metrics.Total().TableBytesCompacted + metrics.Total().BlobBytesCompacted,
+		tableBytes: metrics.Table.Local.LiveSize + metrics.BlobFiles.Local.LiveSize, level0Depth: uint64(metrics.Levels[0].Sublevels),
 	}
 }
 

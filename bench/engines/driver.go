@@ -120,6 +120,7 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 			}
 			if i*sampleCount/writeCount != (i+1)*sampleCount/writeCount {
 				sample := d.store.getCounters()
+				fmt.Fprintf(os.Stderr, "writes=%d %+v\n", d.index, sample)
 				result.MeanTableMB += float64(sample.tableBytes) / 1e6 / sampleCount
 				result.MaxTableMB = max(result.MaxTableMB, float64(sample.tableBytes)/1e6)
 				result.MeanLevel0Depth += float64(sample.level0Depth) / sampleCount
@@ -138,7 +139,9 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 	result.Manifest, result.Device = getPerWrite(after.manifest-before.manifest), getPerWrite(outputAfter-outputBefore)
 	result.WriteCPU = getPerWrite(uint64(int64(cpuAfter-cpuBefore)-lookupCPU.Load()-evictionCPU.Load())) / 1000
 	result.LookupsPerWrite = getPerWrite(lookupCount)
-	result.CPUPerLookup = float64(lookupCPU.Load()) / 1000 / float64(max(executedCount, 1))
+	if executedCount > 0 {
+		result.CPUPerLookup = float64(lookupCPU.Load()) / 1000 / float64(executedCount)
+	}
 	result.WritesPerSecond = float64(writeCount) / time.Since(startTime).Seconds()
 	return result, nil
 }

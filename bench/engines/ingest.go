@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"errors"
-	"math"
 
 	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/memtable"
@@ -25,7 +24,7 @@ type ingestStore struct {
 
 func openIngestStore(c config) (*ingestStore, error) {
 	if c.keepExpired {
-		c.tuning.MinExpiredBytes = math.MaxUint64
+		c.tuning.ExpiredPercent = 10_000
 	}
 	tables, err := engine.Open(getEngineOptions(c))
 	if err != nil {

@@ -2,7 +2,8 @@
 
 // Command engines drives one node's share of the payments workload into the
 // ingestion engine, or into conventional Pebble batches with the WAL on or off,
-// and prints the bytes and CPU per write as JSON. It is not part of the product.
+// and prints the bytes and CPU per write as JSON, with cumulative counters on
+// standard error. It is not part of the product.
 package main
 
 import (
@@ -26,6 +27,7 @@ type config struct {
 	tokenTTL                                  time.Duration
 	lookupSampling                            uint64
 	evictPageCache, keepExpired, uniformRanks bool
+	separateValues                            bool
 	tuning                                    engine.Tuning
 }
 
@@ -43,6 +45,7 @@ func parseFlags() (config, error) {
 	flag.Uint64Var(&c.lookupSampling, "lookup-sampling", 1, "execute one in this many lookups; 0: none")
 	flag.BoolVar(&c.evictPageCache, "evict-page-cache", false, "evict the tables from the page cache every 2 s, to model a node with little memory")
 	flag.BoolVar(&c.keepExpired, "keep-expired", false, "never reclaim expired tokens")
+	flag.BoolVar(&c.separateValues, "separate-values", false, "wal and nowal: keep holds and tokens in blob files")
 	flag.BoolVar(&c.uniformRanks, "uniform", false, "draw accounts uniformly")
 	flag.IntVar(&c.tuning.Level0Depth, "level0-depth", c.tuning.Level0Depth, "see engine.Tuning")
 	flag.Int64Var(&c.tuning.BaseLevelFactor, "base-level-factor", c.tuning.BaseLevelFactor, "see engine.Tuning")

@@ -101,8 +101,8 @@ func requireRecovery(t *testing.T, device *simdisk.Disk, result scriptResult) []
 	return expected
 }
 
-// forEachOperation runs test once for each operation of the script that
-// isSelected accepts. The hook that test installs calls inject at that operation.
+// forEachOperation runs the script and check once for each operation that
+// isSelected accepts, with inject in place of that operation.
 func forEachOperation(t *testing.T, isSelected func(simdisk.Operation) bool, inject func(*simdisk.Disk) error, check func(*testing.T, *simdisk.Disk, scriptResult)) {
 	for target, isReached := int64(1), true; isReached; target++ {
 		synctest.Test(t, func(t *testing.T) {
@@ -136,24 +136,27 @@ func forEachOperation(t *testing.T, isSelected func(simdisk.Operation) bool, inj
 func isMutation(operation simdisk.Operation) bool { return operation.Kind.IsMutation() }
 
 func TestEngine_MovesStateAndDataTogetherWhenCrashingAtAnyOperation(t *testing.T) {
-	for _, mode := range []simdisk.CrashMode{simdisk.ProcessCrash, simdisk.PowerLoss, simdisk.TornPowerLoss} {
-		t.Run(mode.String(), func(t *testing.T) {
-			t.Parallel()
-			crash := func(device *simdisk.Disk) error {
-				device.Crash(mode)
-				return simdisk.ErrCrashed
-			}
-			forEachOperation(t, isMutation, crash, func(t *testing.T, device *simdisk.Disk, result scriptResult) {
-				recovered := requireRecovery(t, device, result)
-				// What Open has recovered is durable.
-				device.Crash(simdisk.PowerLoss)
-				requireRecovery(t, device, scriptResult{acknowledged: recovered, attempted: recovered, isCreated: true})
-			})
-		})
+	t.Parallel()
+	// A process crash stops the engine and keeps the unsynced state, to which
+	// each mode is then applied.
+	crash := func(device *simdisk.Disk) error {
+		device.Crash(simdisk.ProcessCrash)
+		return simdisk.ErrCrashed
 	}
+	forEachOperation(t, isMutation, crash, func(t *testing.T, original *simdisk.Disk, result scriptResult) {
+		for _, mode := range []simdisk.CrashMode{simdisk.ProcessCrash, simdisk.PowerLoss, simdisk.TornPowerLoss} {
+			device := original.Clone()
+			device.Crash(mode)
+			recovered := requireRecovery(t, device, result)
+			// What Open has recovered is durable.
+			device.Crash(simdisk.PowerLoss)
+			requireRecovery(t, device, scriptResult{acknowledged: recovered, attempted: recovered, isCreated: true})
+		}
+	})
 }
 
 func TestEngine_LosesNothingWhenAnyOperationFails(t *testing.T) {
+	t.Parallel()
 	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
 		t.Run(failure.Error(), func(t *testing.T) {
 			t.Parallel()

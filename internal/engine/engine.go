@@ -106,6 +106,7 @@ func Open(options Options) (*Engine, error) {
 func newEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
+	options.MemtableBudget = cmp.Or(options.MemtableBudget, defaultMemtableBudget)
 	e := &Engine{
 		options:        options,
 		tuning:         cmp.Or(options.Tuning, GetDefaultTuning()),
@@ -116,6 +117,7 @@ func newEngine(options Options) *Engine {
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
 	}
+	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/128+1))
 	e.shards.Store(&[]*shard{})
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel}

@@ -71,6 +71,7 @@ func readDamagedDisk(t *testing.T, device *simdisk.Disk) (shardModel, error) {
 }
 
 func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		original, models := createFlushedDisk(t)
 		random := rand.New(rand.NewPCG(1, 1))

@@ -31,6 +31,7 @@ func drawRecords(t *rapid.T, span keyspace.Span, model shardModel) map[string]st
 
 // Compactions and rewrites run concurrently with every action.
 func TestEngine_MatchesModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		device := simdisk.New(1)
 		engine, log := openTestEngine(t, device)

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -31,9 +30,11 @@ type Tuning struct {
 	// BaseLevelFactor is the size of the level below 0, in memtable budgets.
 	BaseLevelFactor int64
 	TableSize       int64
-	BlockSize       int
-	Compression     *sstable.CompressionProfile
-	// A shard is rewritten when its expired records reach both limits.
+	// BlockSize is the size of a data block, and an eighth of an index block.
+	BlockSize   int
+	Compression *sstable.CompressionProfile
+	// A shard is rewritten when its expired records reach both limits. The
+	// engine lowers MinExpiredBytes to 1/128 of a small memtable budget.
 	ExpiredPercent, MinExpiredBytes uint64
 	// RewriteChunkSize bounds the bytes that a rewrite reads while it blocks
 	// the shard's flush.
@@ -46,12 +47,12 @@ type Tuning struct {
 func GetDefaultTuning() Tuning {
 	return Tuning{
 		Level0Depth:      8,
-		BaseLevelFactor:  16,
+		BaseLevelFactor:  32,
 		TableSize:        8 << 20,
 		BlockSize:        4 << 10,
 		Compression:      sstable.MinLZCompression,
-		ExpiredPercent:   25,
-		MinExpiredBytes:  64 << 10,
+		ExpiredPercent:   15,
+		MinExpiredBytes:  1 << 20,
 		RewriteChunkSize: 16 << 20,
 		MinMissCount:     256,
 	}
@@ -76,7 +77,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:      2 * e.tuning.Level0Depth,
 		L0CompactionFileThreshold:  math.MaxInt32,
 		L0StopWritesThreshold:      math.MaxInt32,
-		LBaseMaxBytes:              e.tuning.BaseLevelFactor * cmp.Or(e.options.MemtableBudget, defaultMemtableBudget),
+		LBaseMaxBytes:              e.tuning.BaseLevelFactor * e.options.MemtableBudget,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 		Logger:                     pebbleLogger{e},
 		EventListener: &pebble.EventListener{
@@ -85,9 +86,10 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:    e.tuning.BlockSize,
-		FilterPolicy: bloom.FilterPolicy(10),
-		Compression:  func() *sstable.CompressionProfile { return e.tuning.Compression },
+		BlockSize:      e.tuning.BlockSize,
+		IndexBlockSize: 8 * e.tuning.BlockSize,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return e.tuning.Compression },
 	}
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = e.tuning.TableSize
