@@ -42,9 +42,9 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 			slots := make(chan struct{}, max(l.limitInFlight(batchInFlight)/batchWorkerCount, 1))
 			deadlines := deadlineSource{parent: ctx, timeout: batchTimeout}
 			for index := worker; index < count && ctx.Err() == nil; index += batchWorkerCount {
-				finishedCount.Add(1)
 				item := getItem(index)
 				if item.request == nil {
+					finishedCount.Add(1)
 					continue
 				}
 				slots <- struct{}{}
@@ -54,6 +54,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 					} else if item.visit != nil {
 						item.visit(response.Results)
 					}
+					finishedCount.Add(1)
 					<-slots
 				})
 			}

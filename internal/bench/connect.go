@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ import (
 )
 
 const (
-	// maxOutstandingBytes is high, so that Config.MaxInFlight is the effective bound.
+	// maxOutstandingBytes replaces the client's default, so that Config.MaxInFlight
+	// is the effective bound.
 	maxOutstandingBytes = 1 << 30
 	maxClientCount      = 100_000
 	connectTimeout      = 10 * time.Second
@@ -31,7 +33,7 @@ const (
 )
 
 // Interfaces lists the values of ConnectOptions.Interface, the default first.
-var Interfaces = []string{"stream", "unary", "http"}
+var Interfaces = []string{"stream", "unary", "http", "forwarded"}
 
 // ConnectOptions configures Connect.
 type ConnectOptions struct {
@@ -63,7 +65,7 @@ func Connect(ctx context.Context, options ConnectOptions) (*Connection, error) {
 	case options.ClientCount > 1 && options.Interface != "stream":
 		return nil, fmt.Errorf("client count is %d, but interface %s has no Go clients", options.ClientCount, options.Interface)
 	}
-	options.Client.MaxOutstandingBytes = maxOutstandingBytes
+	options.Client.MaxOutstandingBytes = cmp.Or(options.Client.MaxOutstandingBytes, maxOutstandingBytes)
 	c := &Connection{dialer: rpc.Dialer{Network: network.TCP{}, TLS: options.Client.TLS}}
 	c.nodes = cluster.NewConnections(c.dialer.Dial)
 	c.closers = append(c.closers, c.nodes.Close)
@@ -89,6 +91,8 @@ func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions)
 		execute, err = c.connectUnary()
 	case "http":
 		execute, err = c.connectHTTP(ctx, options.Client.Endpoints)
+	case "forwarded":
+		c.connectForwarders()
 	default:
 		c.Drivers = clients
 	}

@@ -54,8 +54,8 @@ type modelDriver struct {
 func (d *modelDriver) Submit(_ context.Context, _ *onelogv1.Request, done func(*onelogv1.Response)) {
 	c := d.call
 	balance := c.floor.credited - c.floor.debited + c.delta
-	d.response.Outcome, d.response.Results = outcomeApplied, append(d.results[:0], &d.result)
-	d.results, d.result.Counter = d.response.Results, balance
+	d.results = append(d.results[:0], &d.result)
+	d.response.Outcome, d.response.Results, d.result.Counter = outcomeApplied, d.results, balance
 	d.result.Version++
 	if c.kind == readBalance {
 		d.text = strconv.AppendInt(d.text[:0], balance, 10)

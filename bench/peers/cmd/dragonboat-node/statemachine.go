@@ -64,7 +64,8 @@ func readRecord(reader pebble.Reader, key, buffer []byte) (r record) {
 	var versionSize, expirySize int
 	r.version, versionSize = binary.Uvarint(data)
 	r.expiresAtMs, expirySize = binary.Uvarint(data[versionSize:])
-	r.value = append(buffer[:0], data[versionSize+expirySize:]...)
+	buffer = append(buffer[:0], data[versionSize+expirySize:]...)
+	r.value = buffer
 	return r
 }
 

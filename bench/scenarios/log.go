@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/bench"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/faultnode"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	readyInterval = 10 * time.Millisecond
+	// fullReplayShare of the replay budget counts as full.
+	fullReplayShare = 0.95
+)
+
+// runHeldFlush puts the main load on fewer accounts than there are shards, and a
+// trickle on all shards.
+func runHeldFlush(r *run) {
+	shardCount := uint64(r.cluster.ShardCount)
+	r.load.KeyCount = cmp.Or(r.load.KeyCount, shardCount/2+1)
+	r.startCluster()
+	trickle := r.startSideLoad(bench.Config{Workload: "uniform", KeyCount: 20 * shardCount, Rate: float64(shardCount) / 2, Timeout: r.load.Timeout})
+	r.startLoad()
+	held := slices.MaxFunc(r.collectStatus().Shards[1:], func(a, b cluster.ShardStatus) int { return cmp.Compare(a.WriteCount, b.WriteCount) })
+	r.addFigure("held_shard", float64(held.ID))
+	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != held.ID })
+	r.victim = held.Placement[len(held.Placement)-1]
+	restartFollower := killNode(r)
+	r.sleepFor(r.load.Warmup)
+	r.runPhase(phaseBefore, r.baseline)
+
+	r.setAllFaults(faultnode.Faults{HeldShards: []uint32{held.ID}})
+	r.beginPhase(phaseFault)
+	// The peaks are per node, in the first and in the second half of the phase.
+	var peakLog, peakReplay [2]float64
+	isNamed := false
+	for start := time.Now(); time.Since(start) < r.load.Duration; r.sleepFor(time.Second) {
+		half, status := min(2*time.Since(start)/r.load.Duration, 1), r.collectStatus()
+		isNamed = isNamed || slices.Contains(status.PinningShards, held.ID)
+		for _, node := range status.Nodes {
+			peakLog[half], peakReplay[half] = max(peakLog[half], float64(node.LogBytes)), max(peakReplay[half], float64(node.ReplayBytes))
+		}
+	}
+	r.beginPhase(phaseRecovery)
+	r.setAllFaults(faultnode.Faults{})
+	restartFollower()
+	r.addFigure("recovery_seconds", r.waitBalanced())
+	r.finishLoad()
+	r.finishSideLoad(trickle)
+
+	r.addFigure("first_half_log_bytes", peakLog[0])
+	r.addFigure("first_half_replay_bytes", peakReplay[0])
+	r.addFigure("refused_count", float64(r.Load.GetPhase(phaseFault).RefusedCount))
+	r.addUpperTarget("log_bytes", max(peakLog[0], peakLog[1]), r.getSizeFlag("--log-retention-budget"))
+	r.addUpperTarget("replay_bytes", max(peakReplay[0], peakReplay[1]), r.getSizeFlag("--log-replay-budget"))
+	r.addSubsetTarget(1.2)
+	r.addCondition("status_names_shard", isNamed)
+}
+
+// runRestart holds the victim's flushes until it has the most that it can have to
+// replay: its budget, or what it has when it starts to refuse writes.
+func runRestart(r *run) {
+	r.startCluster()
+	r.startLoad()
+	r.selectShardsNotLedByVictim()
+	r.runPhase(phaseBefore, r.load.Duration)
+	r.beginPhase("fill")
+	releaseFlushes := injectFaults(faultnode.Faults{HoldAllShards: true})(r)
+	budget := r.getSizeFlag("--log-replay-budget")
+	var status *nodev1.NodeStatus
+	r.waitUntil("the replay budget is full", statusInterval, func() bool {
+		status = r.getVictimStatus()
+		return float64(status.ReplayBytes) >= fullReplayShare*budget || slices.ContainsFunc(status.Replicas, (*nodev1.ReplicaStatus).GetThrottled)
+	})
+	r.beginPhase(phaseFault)
+	restart := killNode(r)
+	releaseFlushes()
+	requireSuccess(evictDirectory(r.getVictim().DataDirectory))
+	r.beginPhase(phaseRecovery)
+	start := time.Now()
+	restart()
+	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.victim) == nil })
+	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), 10)
+	var replayedCount uint64
+	for _, replica := range r.getVictimStatus().Replicas {
+		replayedCount += replica.ReplayedEntryCount
+	}
+	r.waitBalanced()
+	r.finishLoad()
+
+	r.addFigure("replay_bytes", float64(status.ReplayBytes))
+	r.addFigure("replay_budget_bytes", budget)
+	r.addFigure("table_bytes", float64(status.TableBytes))
+	r.addFigure("replica_count", float64(len(status.Replicas)))
+	r.addFigure("replayed_entry_count", float64(replayedCount))
+	r.addFigure("other_shards_p99_ms", r.Load.GetPhase(phaseRecovery).SubsetWriteLatency.P99)
+}
+
+// visitFiles opens each regular file under directory for reading and writing.
+func visitFiles(directory string, visit func(*os.File) error) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(visit(file), file.Close())
+	})
+}
+
+// evictDirectory drops the files from the page cache, which keeps dirty pages.
+func evictDirectory(directory string) error {
+	return visitFiles(directory, func(file *os.File) error { return errors.Join(file.Sync(), evictFile(file)) })
+}

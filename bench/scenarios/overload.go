@@ -1,0 +1,104 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/bench"
+	"github.com/dorellpay/onelog/internal/keyspace"
+)
+
+const (
+	overloadFactor = 3
+	// overloadRecoveryTime is the time after which latency must be normal again.
+	overloadRecoveryTime = 2 * time.Second
+	// overloadInFlight is above what the clients admit, so that they or the nodes refuse.
+	overloadInFlight = 1 << 21
+	quickRefusalMs   = 250
+	// isolationLimit is how much one shard's trouble may raise the others' p99.
+	isolationLimit = 1.5
+	// overloadGeneratorRate is the write rate of one generator, with slack.
+	overloadGeneratorRate = 150_000
+)
+
+func runOverload(r *run) {
+	r.startCluster()
+	saturation := r.load
+	saturation.Rate, saturation.Duration = 0, r.baseline
+	measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
+	requireSuccess(measured.CheckVerified())
+	capacity := measured.WritesPerSecond
+	r.load.Rate = min(r.load.Rate, capacity/2)
+	r.load.GeneratorCount = max(r.load.GeneratorCount, int(overloadFactor*capacity/overloadGeneratorRate)+1)
+	r.load.MaxInFlight = cmp.Or(r.load.MaxInFlight, overloadInFlight)
+
+	r.startLoad()
+	r.runPhase(phaseBefore, r.baseline)
+	r.generator.SetRate(overloadFactor * capacity)
+	r.runPhase(phaseFault, r.load.Duration)
+	r.generator.SetRate(r.load.Rate)
+	r.runPhase(phaseRecovery, overloadRecoveryTime)
+	r.runPhase("recovered", overloadRecoveryTime)
+	r.finishLoad()
+
+	during := r.Load.GetPhase(phaseFault)
+	r.addFigure("capacity_writes_per_second", capacity)
+	r.addFigure("refused_count", float64(during.RefusedCount))
+	// Arrivals that the generator could not send mean less overload than intended.
+	r.addUpperTarget("dropped_count", float64(during.DroppedCount), 0)
+	r.addFigure("refusal_p50_ms", during.RefusalLatency.P50)
+	r.addUpperTarget("refusal_p99_ms", during.RefusalLatency.P99, quickRefusalMs)
+	r.addFigure("node_refusal_count", r.getCounter(phaseFault, "refused_requests"))
+	r.addFigure("write_p99_ms", during.WriteLatency.P99)
+	r.addLowerTarget("goodput_share", during.WritesPerSecond/capacity, 0.8)
+	r.addUpperTarget("peak_node_rss_bytes", float64(during.Server.PeakNodeResidentBytes), r.getSizeFlag("--memory-budget"))
+	r.addUpperTarget("unknown_count", float64(during.UnknownCount), 0)
+	r.addUpperTarget("elections", r.getCounter(phaseFault, "elections"), 0)
+	r.addSlowdownTarget("recovered", r.Load.GetPhase(phaseBefore).WriteLatency, r.Load.GetPhase("recovered").WriteLatency, isolationLimit)
+}
+
+func runHotShard(r *run) {
+	r.startCluster()
+	r.startLoad()
+	hot := keyspace.GetShard(keyspace.GetSlot(fmt.Appendf(nil, "{acct:%d}", sideFirstKey)), r.connection.ShardCount)
+	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != hot })
+	r.runPhase(phaseBefore, r.baseline)
+	hotLoad := r.startSideLoad(bench.Config{Workload: "hot-key", GeneratorCount: 1})
+	r.runPhase(phaseFault, r.load.Duration)
+	r.beginPhase(phaseRecovery)
+	r.addFigure("hot_key_writes_per_second", r.finishSideLoad(hotLoad).WritesPerSecond)
+	r.finishLoad()
+	r.addSubsetTarget(isolationLimit)
+	r.addUpperTarget("elections", r.getCounter(phaseFault, "elections"), 0)
+}
+
+// runNoQuorum kills a majority of shard 1. The subset is the shards that keep
+// their majority and their leader.
+func runNoQuorum(r *run) {
+	r.startCluster()
+	r.startLoad()
+	placement := r.connection.Routing.Shards[0].NodeIds
+	victims := placement[len(placement)-len(placement)/2-1:]
+	isVictim := func(id uint32) bool { return slices.Contains(victims, id) }
+	r.selectSubset(func(_ uint32, nodeIDs []uint32) bool {
+		return !isVictim(nodeIDs[0]) && 2*len(slices.DeleteFunc(slices.Clone(nodeIDs), isVictim)) > len(nodeIDs)
+	})
+	r.runPhase(phaseBefore, r.baseline)
+	r.beginPhase(phaseFault)
+	for _, id := range victims {
+		requireSuccess(r.nodes.Kill(id))
+	}
+	r.sleepFor(r.load.Duration)
+	r.addFigure("leaderless_shard_count", float64(len(r.collectStatus().LeaderlessShards)))
+	r.beginPhase(phaseRecovery)
+	for _, id := range victims {
+		requireSuccess(r.nodes.Restart(id))
+	}
+	r.addFigure("recovery_seconds", r.waitBalanced())
+	r.finishLoad()
+	r.addFigure("errors_without_quorum", float64(r.Load.GetPhase(phaseFault).ErrorCount))
+	r.addSubsetTarget(isolationLimit)
+	r.addUpperTarget("errors_after_recovery", float64(r.Load.ErrorCount), 0)
+}
