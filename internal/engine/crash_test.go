@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -135,15 +136,28 @@ func forEachOperation(t *testing.T, isSelected func(simdisk.Operation) bool, inj
 
 func isMutation(operation simdisk.Operation) bool { return operation.Kind.IsMutation() }
 
+// crashProcess stops the engine and keeps the unsynced state, so that a test can
+// apply several kinds of power loss to it.
+func crashProcess(device *simdisk.Disk) error {
+	device.Crash(simdisk.ProcessCrash)
+	return simdisk.ErrCrashed
+}
+
+func TestEngine_RecoversWhenPowerLossReordersDirectoryEntries(t *testing.T) {
+	t.Parallel()
+	isDirectorySync := func(operation simdisk.Operation) bool { return operation.Kind == simdisk.KindSyncDirectory }
+	forEachOperation(t, isDirectorySync, crashProcess, func(t *testing.T, original *simdisk.Disk, result scriptResult) {
+		for range 25 {
+			device := original.Clone()
+			device.Crash(simdisk.TornPowerLoss)
+			requireRecovery(t, device, result)
+		}
+	})
+}
+
 func TestEngine_MovesStateAndDataTogetherWhenCrashingAtAnyOperation(t *testing.T) {
 	t.Parallel()
-	// A process crash stops the engine and keeps the unsynced state, to which
-	// each mode is then applied.
-	crash := func(device *simdisk.Disk) error {
-		device.Crash(simdisk.ProcessCrash)
-		return simdisk.ErrCrashed
-	}
-	forEachOperation(t, isMutation, crash, func(t *testing.T, original *simdisk.Disk, result scriptResult) {
+	forEachOperation(t, isMutation, crashProcess, func(t *testing.T, original *simdisk.Disk, result scriptResult) {
 		for _, mode := range []simdisk.CrashMode{simdisk.ProcessCrash, simdisk.PowerLoss, simdisk.TornPowerLoss} {
 			device := original.Clone()
 			device.Crash(mode)
@@ -160,7 +174,9 @@ func TestEngine_LosesNothingWhenAnyOperationFails(t *testing.T) {
 	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
 		t.Run(failure.Error(), func(t *testing.T) {
 			t.Parallel()
-			isSelected := func(operation simdisk.Operation) bool { return isMutation(operation) || failure == error(syscall.EIO) }
+			isSelected := func(operation simdisk.Operation) bool {
+				return isMutation(operation) || errors.Is(failure, syscall.EIO)
+			}
 			forEachOperation(t, isSelected, func(*simdisk.Disk) error { return failure },
 				func(t *testing.T, device *simdisk.Disk, result scriptResult) {
 					device.Crash(simdisk.TornPowerLoss)

@@ -143,21 +143,23 @@ func (v *View) Walk(shardTime uint64, visit func(key, record []byte) bool) error
 			return v.engine.checkError(iterator.Error())
 		}
 		key, value := findLowestEntry(cursors)
+		// order is negative if the tables have the lowest key, and positive if only a memtable has it.
 		order := 1
 		if isValid && key == nil {
 			order = -1
 		} else if isValid {
 			order = bytes.Compare(iterator.Key(), key)
 		}
-		if order < 0 {
+		switch {
+		case order < 0:
 			var err error
 			if value, err = iterator.ValueAndErr(); err != nil {
 				return v.engine.checkError(err)
 			}
 			key = iterator.Key()
-		} else if key == nil {
+		case key == nil:
 			return nil
-		} else {
+		default:
 			advanceCursors(cursors, key)
 		}
 		if _, isLive := getExpiry(value, shardTime); !isStateKey(key) && isLive && !visit(key, value) {

@@ -78,17 +78,14 @@ func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engi
 }
 
 func writeChunks(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send func(*nodev1.SnapshotChunk) error) (*nodev1.Checksum, error) {
-	digest, result := xxhash.New(), &nodev1.Checksum{Index: state.Index}
-	sendChunk := func(chunk *nodev1.SnapshotChunk) (err error) {
-		if chunk.Checksum, err = updateChecksum(digest, chunk); err != nil {
-			return err
-		}
+	result := &nodev1.Checksum{Index: state.Index}
+	sendChunk := newSealer(func(chunk *nodev1.SnapshotChunk) error {
 		result.Checksum = chunk.Checksum
 		if err := waitForBytes(ctx, limiter, chunk.SizeVT()); err != nil {
 			return err
 		}
 		return send(chunk)
-	}
+	})
 	state = state.CloneVT()
 	state.ReplicaId = 0
 	err := sendChunk(&nodev1.SnapshotChunk{State: state, Records: binary.AppendUvarint(nil, formatVersion)})
