@@ -25,8 +25,12 @@ func TestDo_FollowsLeaderHintOnce(t *testing.T) {
 
 func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 	for name, injectFault := range map[string]func(fixture){
-		"kill":       func(f fixture) { f.Nodes[1].Process.Kill() },
-		"pause":      func(f fixture) { f.Nodes[1].Process.SetPaused(true) },
+		"kill":  func(f fixture) { f.Nodes[1].Process.Kill() },
+		"pause": func(f fixture) { f.Nodes[1].Process.SetPaused(true) },
+		"pause of a follower too": func(f fixture) {
+			f.Nodes[1].Process.SetPaused(true)
+			f.Nodes[2].Process.SetPaused(true)
+		},
 		"power loss": func(f fixture) { f.Nodes[1].Process.PowerOff() },
 		"one-way":    func(f fixture) { f.Fabric.Block([]string{"node1"}, []string{servertest.ClientHost, "node2", "node3"}) },
 		"responsive but stuck": func(f fixture) {
@@ -80,6 +84,20 @@ func TestSubmit_SendsNoDuplicateWhenLeaderIsSlow(t *testing.T) {
 		}
 		require.Len(t, f.TakeWrites(), count)
 		require.Less(t, f.client.GetStats().ProbeCount, uint64(15))
+	})
+}
+
+func TestSubmit_DoesNotAmplifyLoadWhenAllNodesSeemSilent(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		// Saturation delays connections, pings and probes alike.
+		f.client = f.NewClient(client.Config{})
+		f.Fabric.SetLatency(400*time.Millisecond, 600*time.Millisecond)
+		const count = 20
+		for range count {
+			requireAppliedBy(t, 1, <-f.submitWrites(1, 1, time.Minute))
+		}
+		require.Len(t, f.TakeWrites(), count)
+		require.Less(t, f.client.GetStats().ProbeCount, uint64(2*count))
 	})
 }
 

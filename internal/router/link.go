@@ -110,6 +110,17 @@ func (l *link) checkLiveness(now time.Duration) {
 	}
 }
 
+// acceptsProbe is false while an earlier probe or ping is overdue, so a silent
+// or saturated node gets one burst of probes per round trip.
+func (l *link) acceptsProbe(now time.Duration) bool {
+	pingedAt := time.Duration(l.pingedAt.Load())
+	if pingedAt == 0 {
+		return true
+	}
+	l.checkLiveness(now)
+	return now-pingedAt < sweepInterval/2
+}
+
 // hastenReconnection skips gRPC's backoff when a peer reports the node as leader.
 func (l *link) hastenReconnection(now time.Duration) {
 	previous := l.hastenedAt.Load()

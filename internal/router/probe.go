@@ -15,6 +15,10 @@ const (
 	slowProbeDivisor       = 4
 	maxUrgentProbeInterval = 250 * time.Millisecond
 	maxSlowProbeInterval   = time.Second
+	// Slow answers to probes indicate saturation, of the nodes or of this process,
+	// rather than a failure. Delays grow with them, so probing does not add to it.
+	probeLatencyFactor = 4
+	relayLatencyFactor = 16
 	// wideSearchDelay is the wait after which the placement is suspected to be stale.
 	wideSearchDelay = 500 * time.Millisecond
 	// relayDelay is how long a leader must be unusable before another node is
@@ -31,17 +35,19 @@ func (s *shard) probeReplicas(now time.Duration, isUrgent bool) {
 	if isUrgent {
 		interval = min(max(waited/urgentProbeDivisor, sweepInterval/2), maxUrgentProbeInterval)
 	}
+	interval = max(interval, min(probeLatencyFactor*s.probeLatency, maxSlowProbeInterval))
 	if s.probedAt != 0 && now-s.probedAt < interval {
 		return
 	}
 	s.probedAt = now
 	s.probeCursor++
 	table := s.router.table.Load()
-	s.sendProbe(table.findUsableLink(table.getReplicas(s.id), s.probeCursor, s.leader), false, now)
+	isCandidate := func(l *link) bool { return l != s.leader && l.acceptsProbe(now) }
+	s.sendProbe(table.findUsableLink(table.getReplicas(s.id), s.probeCursor, isCandidate), false, now)
 	if isUrgent && waited > wideSearchDelay {
 		// While a shard moves, its leader can be outside its placement.
 		s.router.reportStaleRouting()
-		s.sendProbe(table.findUsableLink(table.nodeIDs, s.probeCursor, s.leader), false, now)
+		s.sendProbe(table.findUsableLink(table.nodeIDs, s.probeCursor, isCandidate), false, now)
 	}
 }
 
@@ -51,12 +57,16 @@ func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
 	}
 	encoded, _ := (&onelogv1.Request{ProbeShardId: s.id}).MarshalVT()
 	s.router.probeCount.Add(1)
-	target.enqueue(attempt{call: &call{shard: s, encoded: encoded, isProbe: true, followsHint: followsHint}})
-	target.checkLiveness(now)
+	target.enqueue(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
+	// The probe serves as a ping.
+	target.pingedAt.CompareAndSwap(0, int64(now))
 }
 
 func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv1.Response, now time.Duration) {
 	failure := response.GetError()
+	if response != nil {
+		s.probeLatency = now - probe.startedAt
+	}
 	if response.GetOutcome() == request.Applied || probe.followsHint && failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
 		s.leader, s.relay = source, nil
 		s.moveCalls(now, func(current *link) bool { return current != source })
@@ -68,12 +78,12 @@ func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv
 	switch hinted := s.router.findLink(failure.LeaderNodeId); {
 	case hinted == nil:
 	case hinted.isUsable():
-		if hinted != s.leader {
+		if hinted != s.leader && hinted.acceptsProbe(now) {
 			s.sendProbe(hinted, true, now)
 		}
 	default:
 		hinted.hastenReconnection(now)
-		if !s.router.config.IsForwarder && !s.leader.isUsable() && hinted.getDowntime(now) >= relayDelay {
+		if !s.router.config.IsForwarder && !s.leader.isUsable() && hinted.getDowntime(now) >= relayDelay+relayLatencyFactor*s.probeLatency {
 			s.leader, s.relay, s.relayUntil = hinted, source, now+relayDuration
 			s.moveCalls(now, func(current *link) bool { return !current.isUsable() })
 		}
@@ -103,12 +113,12 @@ func (r *Router) findLink(nodeID uint32) *link {
 	return l
 }
 
-// findUsableLink returns the first usable link other than excluded, searching
-// nodeIDs cyclically from start, or nil.
-func (t *table) findUsableLink(nodeIDs []uint32, start uint32, excluded *link) *link {
+// findUsableLink returns the first usable link that isCandidate accepts,
+// searching nodeIDs cyclically from start, or nil.
+func (t *table) findUsableLink(nodeIDs []uint32, start uint32, isCandidate func(*link) bool) *link {
 	count := uint32(len(nodeIDs))
 	for offset := range count {
-		if l := t.links[nodeIDs[(start%count+offset)%count]]; l != excluded && l.isUsable() {
+		if l := t.links[nodeIDs[(start%count+offset)%count]]; l.isUsable() && isCandidate(l) {
 			return l
 		}
 	}

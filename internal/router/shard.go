@@ -32,8 +32,8 @@ type shard struct {
 	relay      *link
 	relayUntil time.Duration
 
-	probedAt    time.Duration
-	probeCursor uint32
+	probedAt, probeLatency time.Duration
+	probeCursor            uint32
 }
 
 // addCall admits and dispatches a new call.
@@ -97,7 +97,7 @@ func (s *shard) dispatch(c *call, now time.Duration) {
 	// A follower read alternates with the leader, which can always serve it.
 	if c.acceptsFollower && (c.failureCount%2 == 0 || !s.leader.isUsable()) {
 		table := s.router.table.Load()
-		c.link = table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), nil)
+		c.link = table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), func(*link) bool { return true })
 	}
 	switch {
 	case c.link != nil:
