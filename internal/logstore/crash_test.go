@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -138,6 +139,59 @@ func TestOpen_RecoversAfterCrashAtEveryOperationOfRecovery(t *testing.T) {
 				verifyCrashPoint(t, point, simdisk.TornPowerLoss)
 			}
 		}
+	})
+}
+
+func TestOpen_SurvivesConsecutiveTornControlWrites(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		// A long boot history spans several sectors, so that a block can tear.
+		for range maxBootCount {
+			h.restart(simdisk.PowerLoss)
+		}
+		h.append(1, 0, 100)
+		h.commit()
+		h.close()
+		for range 500 {
+			remainingSyncCount := 1 + h.random.IntN(2)
+			h.disk.SetHook(func(o simdisk.Operation) error {
+				if o.Kind == simdisk.KindSync && o.Path == testControlPath {
+					if remainingSyncCount--; remainingSyncCount == 0 {
+						h.disk.Crash(crashModes[h.random.IntN(len(crashModes))])
+					}
+				}
+				return nil
+			})
+			_, err := h.tryOpen()
+			require.ErrorIs(t, err, simdisk.ErrCrashed)
+		}
+		h.restart(simdisk.PowerLoss)
+	})
+}
+
+func TestOpen_MakesMovedFileDurableBeforeItsSegmentIsDropped(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.append(1, 0, 100)
+		points := h.recordCrashPoints(func() {
+			h.writeFlushed(2, testReplayBudget)
+			synctest.Wait()
+		})
+		i := slices.IndexFunc(points, func(point crashPoint) bool {
+			return point.operation.Kind == simdisk.KindSyncDirectory && len(newHarness(t, point.disk).listPaths(movedSuffix)) > 0
+		})
+		// The moved file's name is only in the cache, and a full disk forces the drop.
+		restarted := newHarness(t, points[i].disk, points[i].candidates...)
+		defer restarted.stop()
+		restarted.fillDisk()
+		restarted.restart(simdisk.ProcessCrash)
+		for _, point := range restarted.recordCrashPoints(func() {
+			restarted.append(2, 0, 100)
+			restarted.commit()
+			synctest.Wait()
+		}) {
+			point.disk.SetCapacity(simdisk.DefaultCapacity)
+			verifyCrashPoint(t, point, simdisk.PowerLoss)
+		}
+		require.Positive(t, restarted.store.GetStats().TruncatedSegmentCount)
 	})
 }
 
