@@ -72,11 +72,12 @@ interrupting a command only stops its progress output, and repeating it resumes 
 		Short: "List the nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := collectStatus(command, flags)
+			admin, err := connectAdmin(command, flags)
 			if err != nil {
 				return err
 			}
-			return printNodeList(command, flags, status)
+			defer admin.Close()
+			return printNodeList(command, flags, admin.TakeSurvey(command.Context()).GetStatus())
 		},
 	})
 	return command

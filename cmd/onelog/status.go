@@ -27,7 +27,12 @@ func newStatusCommand() *cobra.Command {
 	listShards := command.Flags().Bool("shards", false, "also list every shard")
 	check := command.Flags().Bool("check", false, "exit with status 1 unless the cluster is healthy")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		status, err := collectStatus(command, flags)
+		admin, err := connectAdmin(command, flags)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		status, err := admin.SampleStatus(command.Context())
 		if err != nil {
 			return err
 		}
@@ -45,14 +50,6 @@ func newStatusCommand() *cobra.Command {
 		return err
 	}
 	return command
-}
-
-func collectStatus(command *cobra.Command, flags *clientFlags) (*cluster.Status, error) {
-	dialer, err := flags.getDialer()
-	if err != nil {
-		return nil, err
-	}
-	return cluster.CollectStatus(command.Context(), dialer.Dial, flags.getEndpoints())
 }
 
 func newTable(output io.Writer) *tabwriter.Writer {
@@ -77,7 +74,7 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	fmt.Fprintf(table, "Shards changing members:\t%s\n", formatIDs(status.MovingShards))
 	fmt.Fprintf(table, "Shards pinning the log:\t%s\n", formatIDs(status.PinningShards))
 	fmt.Fprintf(table, "Throttled shards:\t%s\n", formatIDs(status.ThrottledShards))
-	printShards(table, "Hottest shards, since their nodes started", status.HottestShards)
+	printShards(table, "Hottest shards", status.HottestShards)
 	printShards(table, "Shards with the highest lag", status.LaggingShards)
 	printShards(table, "All shards", status.Shards)
 	return table.Flush()
@@ -112,14 +109,14 @@ func printShards(table io.Writer, title string, shards []cluster.ShardStatus) {
 	if len(shards) == 0 {
 		return
 	}
-	fmt.Fprintf(table, "\n%s:\nSHARD\tLEADER\tVOTERS\tLIVE\tLEARNERS\tLAG\tWRITES\tREADS\n", title)
+	fmt.Fprintf(table, "\n%s:\nSHARD\tLEADER\tVOTERS\tLIVE\tLEARNERS\tLAG\tREQUESTS/S\tWRITES\tREADS\n", title)
 	for _, shard := range shards {
 		leader := "none"
 		if shard.LeaderNodeID != 0 {
 			leader = fmt.Sprint(shard.LeaderNodeID)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%d\t%d\t%d\n", shard.ID, leader, formatIDs(shard.Voters), shard.LiveVoterCount,
-			formatIDs(shard.Learners), shard.Lag, shard.WriteCount, shard.ReadCount)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%s\t%d\t%d\t%d\t%d\n", shard.ID, leader, formatIDs(shard.Voters), shard.LiveVoterCount,
+			formatIDs(shard.Learners), shard.Lag, shard.RequestsPerSecond, shard.WriteCount, shard.ReadCount)
 	}
 }
 

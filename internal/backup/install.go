@@ -63,13 +63,14 @@ func (i installation) run(ctx context.Context) error {
 	})
 }
 
-// isInstalled resolves an attempt whose reply was lost.
+// isInstalled resolves an attempt whose reply was lost, or that was so slow that
+// the controller replaced the member.
 func (i installation) isInstalled(ctx context.Context, node nodev1.NodeClient, member *nodev1.Member) bool {
 	ctx, cancel := context.WithTimeout(ctx, installRetryDelay)
 	defer cancel()
 	status, _ := node.GetStatus(ctx, &nodev1.GetStatusRequest{})
 	for _, replica := range status.GetReplicas() {
-		if replica.ShardId == i.shardID && replica.ReplicaId == member.ReplicaId {
+		if replica.ShardId == i.shardID && replica.ReplicaId >= member.ReplicaId {
 			return status.Node.GetStoreId() == member.StoreId
 		}
 	}

@@ -21,8 +21,9 @@ const maxNodesPerRequest = 1000
 // the reconciler.
 type adminService struct {
 	adminv1.UnimplementedAdminServer
-	dial     DialFunc
-	metadata metadata
+	dial      DialFunc
+	metadata  metadata
+	planEdits chan<- struct{}
 }
 
 func (s *adminService) GetPlan(ctx context.Context, _ *adminv1.GetPlanRequest) (*adminv1.Plan, error) {
@@ -70,6 +71,10 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 		}
 		plan.Topology.Version++
 		if _, err = s.metadata.storePlan(ctx, plan, stored.version); err == nil {
+			select {
+			case s.planEdits <- struct{}{}:
+			default:
+			}
 			return plan, nil
 		} else if !errors.Is(err, errConflict) {
 			break

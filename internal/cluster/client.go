@@ -73,7 +73,7 @@ func (c *Client) TakeSurvey(ctx context.Context) *Survey {
 // WaitForTopology waits a few seconds at most until all running nodes have the
 // client's topology, and returns the last survey.
 func (c *Client) WaitForTopology(ctx context.Context) *Survey {
-	version, deadline := c.GetTopology().Version, time.Now().Add(2*pollInterval+statusTimeout)
+	version, deadline := c.GetTopology().Version, time.Now().Add(idlePollInterval+statusTimeout)
 	for {
 		survey := c.TakeSurvey(ctx)
 		isBehind := slices.ContainsFunc(survey.Topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool {

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// pollInterval is the duration of a round.
-	pollInterval = time.Second
+	// Rounds are busyPollInterval apart while there is work, and otherwise
+	// idlePollInterval, which sets the idle CPU use (journal/control-plane-scale.md).
+	busyPollInterval = 500 * time.Millisecond
+	idlePollInterval = 3 * time.Second
 	// pollWait is how long a round waits for slow nodes. A later answer counts
 	// in a later round.
 	pollWait = 200 * time.Millisecond
@@ -72,11 +74,15 @@ func (r *reconciler) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-r.planEdits:
+			if update == nil {
+				nextRound = time.After(0)
+			}
 		case <-nextRound:
 			if !r.config.Node.IsMetadataLeader() {
 				return
 			}
-			nextRound, update = time.After(pollInterval), time.After(pollWait)
+			update = time.After(pollWait)
 			polls := r.planner.StartRound()
 			awaitedCount = len(polls)
 			for _, poll := range polls {
@@ -98,6 +104,11 @@ func (r *reconciler) run(ctx context.Context) {
 			}
 			r.unsettledShards.Set(float64(r.planner.GetUnsettledCount()))
 			r.startActions(ctx)
+			if r.isConfirmed && r.planner.IsIdle() {
+				nextRound = time.After(idlePollInterval)
+			} else {
+				nextRound = time.After(busyPollInterval)
+			}
 		case result := <-r.actionResults:
 			r.planner.FinishAction(result.action, result.membership, result.err == nil)
 			if planning == nil {

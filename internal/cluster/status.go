@@ -5,12 +5,17 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// topShardCount is the length of the rankings in a Status.
-const topShardCount = 5
+const (
+	// topShardCount is the length of the rankings in a Status.
+	topShardCount = 5
+	// sampleInterval separates the two polls of SampleStatus.
+	sampleInterval = 250 * time.Millisecond
+)
 
 // Status summarizes a cluster. Its lists of shard IDs include the metadata
 // group as shard 0.
@@ -82,6 +87,8 @@ type ShardStatus struct {
 	// its process started.
 	WriteCount uint64 `json:"write_count"`
 	ReadCount  uint64 `json:"read_count"`
+	// RequestsPerSecond is set by SampleStatus only.
+	RequestsPerSecond uint64 `json:"requests_per_second"`
 }
 
 // CollectStatus polls every node of the cluster that the endpoints belong to.
@@ -95,6 +102,33 @@ func CollectStatus(ctx context.Context, dial DialFunc, endpoints []string) (*Sta
 	}
 	return TakeSurvey(ctx, connections, topology).GetStatus(), nil
 }
+
+// SampleStatus polls every node twice, and ranks the hottest shards by their
+// present request rate. In an idle cluster it ranks them by their counts.
+func (c *Client) SampleStatus(ctx context.Context) (*Status, error) {
+	start := time.Now()
+	earlier := c.TakeSurvey(ctx).GetStatus()
+	if err := Sleep(ctx, sampleInterval-time.Since(start)); err != nil {
+		return nil, err
+	}
+	elapsed := time.Since(start)
+	status := c.TakeSurvey(ctx).GetStatus()
+	status.rankByRate(earlier, elapsed)
+	return status, ctx.Err()
+}
+
+func (s *Status) rankByRate(earlier *Status, elapsed time.Duration) {
+	for id := range s.Shards {
+		// A replica that restarts or leaves takes its counts with it.
+		count := s.Shards[id].getRequestCount()
+		s.Shards[id].RequestsPerSecond = uint64(float64(count-min(count, earlier.Shards[id].getRequestCount())) / elapsed.Seconds())
+	}
+	if hottest := RankShards(s.Shards[1:], func(shard ShardStatus) uint64 { return shard.RequestsPerSecond }); len(hottest) > 0 {
+		s.HottestShards = hottest
+	}
+}
+
+func (s ShardStatus) getRequestCount() uint64 { return s.WriteCount + s.ReadCount }
 
 // GetStatus summarizes the survey.
 func (s *Survey) GetStatus() *Status {
@@ -135,7 +169,7 @@ func (s *Survey) GetStatus() *Status {
 	}
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
 	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0
-	result.HottestShards = RankShards(result.Shards[1:], func(shard ShardStatus) uint64 { return shard.WriteCount + shard.ReadCount })
+	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
 }

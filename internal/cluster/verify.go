@@ -4,15 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// checksumTimeout bounds one replica's throttled checksum of one shard.
-const checksumTimeout = 30 * time.Minute
+const (
+	// checksumTimeout bounds one replica's throttled checksum of one shard.
+	checksumTimeout    = 30 * time.Minute
+	maxCompareAttempts = 3
+)
 
 // Verdict is the result of comparing one shard's replicas.
 type Verdict string
@@ -37,6 +44,10 @@ type ReplicaChecksum struct {
 	// controller then copies a new one.
 	Removed bool   `json:"removed,omitempty"`
 	Error   string `json:"error,omitempty"`
+
+	// isSuperseded is true if the node runs but has no such checksum, as after a
+	// move, a snapshot or a concurrent comparison.
+	isSuperseded bool
 }
 
 // Verification is the comparison of one shard's voters at one log index.
@@ -68,9 +79,11 @@ func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress
 // VerifyShard compares the checksums of a shard's voters, and removes those
 // that differ from a majority. Without a majority it removes nothing.
 func (c *Client) VerifyShard(ctx context.Context, shardID uint32) Verification {
-	// A move, snapshot or restart loses a replica's checksum, so try twice.
 	result := c.compareReplicas(ctx, shardID)
-	if result.Verdict == VerdictIncomplete && result.Error == "" {
+	for attempt := 1; attempt < maxCompareAttempts && result.Verdict == VerdictIncomplete; attempt++ {
+		if !slices.ContainsFunc(result.Replicas, func(replica ReplicaChecksum) bool { return replica.isSuperseded }) || Sleep(ctx, rand.N(leaderRetryDelay)) != nil {
+			break
+		}
 		result = c.compareReplicas(ctx, shardID)
 	}
 	for index := range result.Replicas {
@@ -103,7 +116,7 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 	_ = RunAll(len(result.Replicas), func(index int) error {
 		replica := &result.Replicas[index]
 		if checksum, err := c.getChecksum(ctx, replica.NodeID, shardID, result.Index); err != nil {
-			replica.Error = err.Error()
+			replica.Error, replica.isSuperseded = err.Error(), status.Code(err) == codes.FailedPrecondition
 		} else {
 			replica.Checksum, replica.RecordCount = fmt.Sprintf("%016x", checksum.Checksum), checksum.RecordCount
 		}

@@ -28,7 +28,7 @@ const (
 	// maxActionsPerNode bounds the calls in flight to one node.
 	maxActionsPerNode = 16
 	// fullPollRounds is the period of polls with replicas in a settled cluster.
-	fullPollRounds = 15
+	fullPollRounds = 10
 )
 
 // Poll is a GetStatus call and its result.
@@ -98,7 +98,7 @@ func New(plan *adminv1.Plan, replacementDelay time.Duration) *Planner {
 // passed to Update or Discard once it has finished.
 func (p *Planner) StartRound() []Poll {
 	p.round++
-	isFull := p.round >= p.nextFullRound || len(p.unsettled) > 0
+	isFull := p.round >= p.nextFullRound || !p.IsIdle()
 	if isFull {
 		p.nextFullRound = p.round + fullPollRounds
 	}
@@ -144,11 +144,12 @@ func (p *Planner) setPlan(plan *adminv1.Plan) {
 	nodes := make(map[uint32]*nodeState, len(plan.Topology.Nodes))
 	for _, descriptor := range plan.Topology.Nodes {
 		node := p.nodes[descriptor.Id]
-		if node == nil {
+		switch {
+		case node == nil:
 			node = &nodeState{}
-		} else if node.descriptor.ClientAddress != descriptor.ClientAddress {
+		case node.descriptor.ClientAddress != descriptor.ClientAddress:
 			node.status, node.full = nil, Poll{}
-		} else if node.descriptor.StoreId != descriptor.StoreId {
+		case node.descriptor.StoreId != descriptor.StoreId:
 			node.isCurrent = false
 		}
 		node.descriptor, nodes[descriptor.Id] = descriptor, node
@@ -182,6 +183,9 @@ func (p *Planner) observe(node *nodeState, poll Poll, now time.Time) bool {
 	}
 	return hasChanged || node.isServing() && !poll.OmitReplicas
 }
+
+// IsIdle reports whether the last round found no change and no work.
+func (p *Planner) IsIdle() bool { return p.nextFullRound > 0 && len(p.unsettled) == 0 }
 
 // GetUnsettledCount returns the number of shards that differ from the plan.
 func (p *Planner) GetUnsettledCount() int { return len(p.unsettled) }

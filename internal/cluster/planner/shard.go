@@ -9,7 +9,7 @@ import (
 
 // missingRounds is how long a running store must lack a voter's replica before
 // that voter counts as gone.
-const missingRounds = 3
+const missingRounds = 5
 
 type shardState struct {
 	report ShardReport

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+)
+
+func TestPrintStatus_NamesProblemsAndEscapesNodeText(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, printStatus(&output, &cluster.Status{
+		Nodes: []cluster.NodeStatus{
+			{ID: 1, State: "active", PlacementState: "draining", Ready: true, PinningShards: []uint32{17}},
+			{ID: 2, State: "damaged", PlacementState: "active", Zone: "a\x1b[2J", Problem: "old\ndisk"},
+		},
+		PinningShards:    []uint32{17},
+		LeaderlessShards: make([]uint32, 25),
+	}))
+	for _, expected := range []string{"partly unavailable", "active, draining", "Node 1: log pinned by shards 17", `Node 2 (damaged): old\ndisk`, "and 5 more"} {
+		require.Contains(t, output.String(), expected)
+	}
+	require.NotContains(t, output.String(), "\x1b")
+}
