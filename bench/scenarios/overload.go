@@ -48,6 +48,7 @@ func runOverload(r *run) {
 	r.addFigure("refused_count", float64(during.RefusedCount))
 	// Arrivals that the generator could not send mean less overload than intended.
 	r.addUpperTarget("dropped_count", float64(during.DroppedCount), 0)
+	r.addFigure("send_delay_p99_ms", during.SendDelay.P99)
 	r.addFigure("refusal_p50_ms", during.RefusalLatency.P50)
 	r.addUpperTarget("refusal_p99_ms", during.RefusalLatency.P99, quickRefusalMs)
 	r.addFigure("node_refusal_count", r.getCounter(phaseFault, "refused_requests"))

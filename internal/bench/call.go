@@ -38,8 +38,8 @@ type callState struct {
 	isProbe bool
 	rank    uint32
 	// stamp is unique, and determines the request's value and random choices.
-	stamp     uint64
-	scheduled time.Duration
+	stamp           uint64
+	scheduled, sent time.Duration
 	// key is the first key or the scan prefix.
 	key []byte
 	// delta is the amount that is pending on the account.
@@ -170,6 +170,7 @@ func (c *call) finishRequest(response *onelogv1.Response) {
 	load.recorder.addSample(sample{
 		scheduled: c.scheduled,
 		finished:  now,
+		sendDelay: c.sent - c.scheduled,
 		shard:     keyspace.GetShard(keyspace.GetSlot(c.key), load.target.ShardCount),
 		isWrite:   c.kind.isWrite(),
 		result:    result,

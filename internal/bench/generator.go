@@ -142,7 +142,7 @@ func (g *generator) sendRequest(kind callKind, scheduled, now time.Duration) {
 	c := load.calls.Get().(*call)
 	c.callState = callState{
 		generator: g, ctx: g.deadlines.getContext(now), driver: load.target.Drivers[g.driverIndex],
-		kind: kind, rank: rank, stamp: mixBits(g.stampSource), scheduled: scheduled,
+		kind: kind, rank: rank, stamp: mixBits(g.stampSource), scheduled: scheduled, sent: now,
 	}
 	c.reserveState()
 	c.buildRequest()

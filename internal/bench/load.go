@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config, target Target) (*Report, error) {
 		return nil, err
 	}
 	report := load.Finish(ctx)
-	report.Phases = nil
+	report.WarmupErrorCount, report.Phases = report.Phases[0].ErrorCount, nil
 	return report, context.Cause(ctx)
 }
 
@@ -147,7 +147,7 @@ func (l *Load) Finish(ctx context.Context) *Report {
 		MaxInFlight:    l.MaxInFlight,
 		PreloadSeconds: divideRounded(l.preloadDuration.Seconds(), 1),
 		Verification:   l.verifyState(ctx),
-		ErrorExamples:  l.recorder.errorExamples,
+		ErrorExamples:  l.recorder.collectErrorExamples(),
 	}
 	report.Figures = report.Phases[len(report.Phases)-1].Figures
 	report.Violations, report.ViolationCount = l.model.violations, l.model.violationCount

@@ -47,10 +47,10 @@ func classifyResponse(response *onelogv1.Response) callResult {
 
 // sample is one finished request.
 type sample struct {
-	scheduled, finished time.Duration
-	shard               uint32
-	isWrite             bool
-	result              callResult
+	scheduled, finished, sendDelay time.Duration
+	shard                          uint32
+	isWrite                        bool
+	result                         callResult
 }
 
 // interval accumulates a phase or one second. Throughput counts a request when it
@@ -104,6 +104,7 @@ type phase struct {
 	// lastWrites is the time of each shard's latest acknowledged write in the phase.
 	lastWrites []time.Duration
 	longestGap WriteGap
+	sendDelays latencyHistogram
 	// usage is the cumulative resource usage at the start.
 	usage usage
 }
@@ -126,9 +127,8 @@ type sampleBuffer struct {
 type recorder struct {
 	buffers [bufferCount]sampleBuffer
 
-	errorMutex sync.Mutex
-	// errorExamples holds the first message of each error code.
-	errorExamples map[string]string
+	// firstErrors maps each onelogv1.ErrorCode to its first message.
+	firstErrors sync.Map
 
 	mutex    sync.Mutex
 	spare    []sample
@@ -142,7 +142,7 @@ type recorder struct {
 }
 
 func newRecorder(shardCount uint32, subset []uint32) (*recorder, error) {
-	r := &recorder{inSubset: make([]bool, shardCount+1), errorExamples: map[string]string{}}
+	r := &recorder{inSubset: make([]bool, shardCount+1)}
 	return r, r.setSubset(subset)
 }
 
@@ -165,12 +165,16 @@ func (r *recorder) addSample(s sample, failure *onelogv1.Error) {
 	buffer.samples = append(buffer.samples, s)
 	buffer.Unlock()
 	if failure != nil {
-		r.errorMutex.Lock()
-		defer r.errorMutex.Unlock()
-		if code := request.FormatCode(failure.Code); r.errorExamples[code] == "" {
-			r.errorExamples[code] = failure.Message
-		}
+		r.firstErrors.LoadOrStore(failure.Code, failure.Message)
 	}
+}
+
+func (r *recorder) collectErrorExamples() map[string]string {
+	examples := map[string]string{}
+	for code, message := range r.firstErrors.Range {
+		examples[request.FormatCode(code.(onelogv1.ErrorCode))] = message.(string)
+	}
+	return examples
 }
 
 // addDropped counts arrivals that were never sent.
@@ -239,7 +243,9 @@ func (r *recorder) collectBuffer(buffer *sampleBuffer) {
 			r.findPhase(s.finished).retriedCount++
 			continue
 		}
-		r.findPhase(s.scheduled).addScheduled(s, r.inSubset[s.shard])
+		scheduledIn := r.findPhase(s.scheduled)
+		scheduledIn.addScheduled(s, r.inSubset[s.shard])
+		scheduledIn.sendDelays.addLatency(s.sendDelay)
 		r.findSecond(s.scheduled).addScheduled(s, r.inSubset[s.shard])
 		r.findSecond(s.finished).addFinished(s)
 		finishedIn := r.findPhase(s.finished)

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 )
@@ -24,6 +25,8 @@ type Report struct {
 	Verification   Verification `json:"verification"`
 	// Figures describes the last phase.
 	Figures
+	// WarmupErrorCount is set by Run.
+	WarmupErrorCount uint64 `json:"warmup_error_count"`
 	// ErrorExamples holds one message per error code, from any phase.
 	ErrorExamples map[string]string `json:"error_examples,omitempty"`
 	// Violations describes the first wrong answers, from any phase.
@@ -58,6 +61,9 @@ type Figures struct {
 	ReadLatency        Latency `json:"read_latency_ms"`
 	SubsetWriteLatency Latency `json:"subset_write_latency_ms,omitzero"`
 	RefusalLatency     Latency `json:"refusal_latency_ms,omitzero"`
+	// SendDelay is the part of every latency that passed before the driver had the
+	// request. If it is high, the generator lacks CPU.
+	SendDelay Latency `json:"send_delay_ms"`
 	// SlowShare is the share of requests that took over 2 s or were dropped.
 	SlowShare float64 `json:"over_2s_share"`
 	// LongestWriteGap is meaningful if every shard gets many writes per second.
@@ -132,7 +138,10 @@ func (r *Report) WriteText(output io.Writer) {
 		fmt.Fprintf(output, "servers: %.1f cores, %.1f µs and %.0f device bytes per write, %d MiB peak\n",
 			server.Cores, server.CPUPerWrite, server.DeviceBytesPerWrite, server.PeakResidentBytes>>20)
 	}
-	fmt.Fprintf(output, "failed conditions: %d, errors: %d, verified: %t\n", r.ConditionFailedCount, r.ErrorCount, r.Verified)
+	fmt.Fprintf(output, "failed conditions: %d, errors: %d (and %d in the warm-up), verified: %t\n", r.ConditionFailedCount, r.ErrorCount, r.WarmupErrorCount, r.Verified)
+	for _, code := range slices.Sorted(maps.Keys(r.ErrorExamples)) {
+		fmt.Fprintf(output, "example of %s: %s\n", code, r.ErrorExamples[code])
+	}
 }
 
 // divideRounded returns a quotient with three decimals, or 0 if divisor is 0.
@@ -174,6 +183,7 @@ func (r *recorder) summarizePhase(p *phase, endUsage usage) Figures {
 		ReadLatency:          p.reads.getSummary(),
 		SubsetWriteLatency:   p.subset.getSummary(),
 		RefusalLatency:       p.refusals.getSummary(),
+		SendDelay:            p.sendDelays.getSummary(),
 		SlowShare:            float64(p.slowCount+p.droppedCount) / float64(max(requestCount, 1)),
 		LongestWriteGap:      p.longestGap,
 		WriteCount:           p.writeCount,
