@@ -143,6 +143,30 @@ func TestClient_HasNoErrorsAndAppliesOnceThroughRestartsAndPauses(t *testing.T) 
 	require.Positive(t, c.GetStats().RetryCount)
 }
 
+func TestHTTP_HasNoErrorsWithoutIdentityWhileOtherNodesRestartGracefully(t *testing.T) {
+	cluster := startCluster(t)
+	n := newHTTPNode(cluster.GetNodes()[0])
+	var isStopped atomic.Bool
+	var group errgroup.Group
+	for index := range 32 {
+		group.Go(func() error {
+			for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
+				if reply, err := n.trySend(t.Context(), "PUT", fmt.Sprint("/v1/kv/key", index), nil); err != nil || reply.status != 200 {
+					return fmt.Errorf("put of key %d: %q: %w", index, reply.body, err)
+				}
+			}
+			return nil
+		})
+	}
+	for id := uint32(2); id <= 4; id++ {
+		require.NoError(t, cluster.Terminate(id))
+		require.NoError(t, cluster.Restart(id))
+		devtest.WaitReady(t, cluster)
+	}
+	isStopped.Store(true)
+	require.NoError(t, group.Wait())
+}
+
 func TestHTTP_RefusesWritesAndLinearizableReadsWithoutQuorum(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
 	n := newHTTPNode(cluster.GetNodes()[0])

@@ -54,7 +54,7 @@ type httpNode struct {
 }
 
 func newHTTPNode(node devcluster.Node) httpNode {
-	return httpNode{http.DefaultClient, "http://" + node.HTTPAddress}
+	return httpNode{&http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, "http://" + node.HTTPAddress}
 }
 
 type httpReply struct {

@@ -1,0 +1,45 @@
+# Client failover without retry storms
+
+## Problem
+
+Writes must resume within 1 s after a leader is paused or cut off, which TCP does not report. But silence also occurs under saturation, where repeating requests makes it worse, and every repeat turns "not applied" into "unknown".
+
+## Options
+
+1. **Repeat a request on the next replica after 300 ms.** Not built. Once latency passes the timeout, every request is sent several times, and the followers' hints lead back to the same node.
+2. **gRPC keepalive.** Its minimum interval is 10 s, and it misses a node that answers pings but cannot commit.
+3. **Probe instead of repeating.** Chosen. Requests stay where they are. One probe per shard asks another replica, and requests move only when a different node serves the probe, which is a linearizable read. Hints alone move nothing, so stale or circular hints cannot cause a loop. A shard without a leader holds its requests in the client, where they remain "not applied". A ping separates a silent node (probed after 240 ms) from a slow one (after 500 ms).
+
+If the others keep naming a leader that only this client cannot reach, the client relays through one of them.
+
+`payments` at 5,000 writes/s, 5 nodes, 64 shards, one run each on a shared host with a load average near 100. No run had an error:
+
+| Fault | Slowest write |
+|---|---|
+| SIGSTOP for 2 s | 483 ms |
+| SIGKILL | 190 ms |
+| SIGTERM | 21 ms |
+
+## What failed
+
+**Probes caused a storm of their own.** The guess was that a probe per shard is negligible. That holds for one busy client, but with 2,000 clients nearly every request is alone in its shard. While they opened 10,000 connections at once, all nodes seemed silent. One node answered 141,000 probes with a redirect beside 49,000 applied requests, 12,000 requests were relayed, and the run had 54,000 errors and did not recover in its 8 s.
+
+The fix uses the latency of probes as the measure of saturation. The probe interval is at least 4 times that latency, the relay delay grows by 16 times it, a node with an overdue probe gets no other, and the probe replaces the ping. These were measured only together, at 10,000 writes/s for 8 s including the connection phase, on one node, under a load average of 54:
+
+| Version, in run order | Redirects | Relayed | Write p50 |
+|---|---|---|---|
+| After | 15,000 | 0 | 8 ms |
+| Before | 34,000 | 2,133 | 1,212 ms |
+| After | 24,000 | 52 | 725 ms |
+
+Opening that many connections still takes 2 to 5 s on such a host.
+
+**The next probe's time was fixed when the previous one was sent,** at a quarter of the wait so far. A request that had waited a minute on a slow leader could then delay its shard's failover by 15 s. Found by reading the code. The interval is now computed when a probe is wanted, and capped.
+
+## Overload
+
+Retrying a refusal for overload until the deadline multiplies the load, and never retrying turns a brief throttle into errors. Each success earns a tenth of a retry, so retries add at most 10%. A write whose outcome is unknown is exempt, because its caller needs the result.
+
+## Graceful stop
+
+A forwarded put without an identity cannot be repeated, so closing a stream under it would be a visible error. The stopping node marks a response as draining, the peer closes its sending side, and the node answers everything before it ends the stream.
