@@ -19,6 +19,12 @@ import (
 // Open reads only the summary. A location table is read when its entries are.
 const footerTrailerSize = 8
 
+// Generous estimates of a footer's size per record and per shard.
+const (
+	footerBytesPerRecord = 12
+	footerBytesPerShard  = 64
+)
+
 // span is a checksummed byte range of a file.
 type span struct{ offset, size, checksum uint32 }
 
@@ -61,7 +67,11 @@ type footer struct {
 
 // encodeFooter returns the footer's bytes and sets each table, except for its offset.
 func encodeFooter(f *footer, salt uint64) []byte {
-	var data []byte
+	sizeEstimate := len(f.checkpoint) + footerTrailerSize
+	for _, e := range f.extents {
+		sizeEstimate += footerBytesPerShard + len(e.locations)*footerBytesPerRecord
+	}
+	data := make([]byte, 0, sizeEstimate)
 	summary := appendUvarints(nil, uint64(f.dataSize), uint64(len(f.extents)))
 	for i := range f.extents {
 		e, start := &f.extents[i], len(data)

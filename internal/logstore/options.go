@@ -38,10 +38,10 @@ type Options struct {
 	// followers. The log keeps ReplayBudget bytes of full segments in any case.
 	RetentionBudget int64
 	// BufferedWrites writes through the page cache instead of with O_DIRECT;
-	// every batch is still synced. It lets ReadEntries find recent entries in
-	// memory. It is off because it costs CPU per sync and fills the page cache
-	// with data that is rarely read. Turn it on for a file system without
-	// O_DIRECT. See journal/log-write-path.md.
+	// every frame is still synced. It lets ReadEntries find recent entries in
+	// memory. It is off because it commits no faster, and its rarely read pages
+	// compete with the engine's tables for the page cache. Turn it on for a file
+	// system without O_DIRECT. See journal/log-write-path.md.
 	BufferedWrites bool
 	Logger         *slog.Logger
 	// OnDurable runs on the writer goroutine after each sync. It must not block.

@@ -125,7 +125,11 @@ func TestReadEntries_ReportsNoCorruptionWhenFileIsReusedDuringRead(t *testing.T)
 			h.disk.SetHook(func(o simdisk.Operation) error {
 				if o.Kind == simdisk.KindRead {
 					h.disk.SetHook(nil)
-					h.writeFlushed(2, 2*testRetention)
+					// A maintainer that lags may delete the file instead of reusing it.
+					for range 2 * testRetention / (8 << 10) {
+						h.writeFlushed(2, 8<<10)
+						synctest.Wait()
+					}
 				}
 				return nil
 			})

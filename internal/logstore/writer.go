@@ -15,10 +15,6 @@ const (
 	spaceRetryInterval = 100 * time.Millisecond
 	// maxFrameSize bounds a frame, unless it has a single record.
 	maxFrameSize = maxIdleBufferSize
-
-	// Upper estimates of a footer's size per record and per shard.
-	footerBytesPerRecord = 12
-	footerBytesPerShard  = 64
 )
 
 // errWriterStopped ends the writer without a failure of its own.
