@@ -64,10 +64,31 @@ func TestRestartedReplica_ServesNoReadBeforeItHasCaughtUp(t *testing.T) {
 		stopReads := s.watchReads(key, "new", target)
 		time.Sleep(3 * time.Second)
 		require.False(s.t, target.requireStatus().Ready)
+		// The latency separates the steps of catching up.
+		s.fabric.SetLatency(10*time.Millisecond, 20*time.Millisecond)
 		s.healNetwork()
 		target.waitUntilReady()
 		time.Sleep(200 * time.Millisecond)
 		require.Positive(s.t, stopReads())
+	})
+}
+
+// Every replica is throttled, and a new leader reads only after it has committed an entry.
+func TestThrottledShard_ServesReadsAfterALeaderChange(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+		for _, machine := range s.nodes {
+			machine.heldShard.Store(int64(testedShard))
+		}
+		key, value := s.getKey(testedShard, "key"), string(make([]byte, s.options.memtableBudget))
+		s.applyRequest(newPut(key, value))
+		time.Sleep(time.Second)
+		require.True(s.t, findReplica(leader.requireStatus(), testedShard).Throttled)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.startNodes()
+		require.Len(s.t, s.readValue(key), len(value))
+		time.Sleep(2 * monitorInterval)
+		s.monitor.findLatestLeader(testedShard).crashProcess(simdisk.PowerLoss)
+		require.Len(s.t, s.readValue(key), len(value))
 	})
 }
 
