@@ -25,7 +25,7 @@ func TestFailover_ResumesWritesWithinOneSecondAndRebalances(t *testing.T) {
 		"kill":            func(_ *simulation, target *simNode) { target.crashProcess(simdisk.ProcessCrash) },
 		"power_loss":      func(_ *simulation, target *simNode) { target.crashProcess(simdisk.PowerLoss) },
 		"pause":           func(_ *simulation, target *simNode) { target.pauseProcess(faultTime) },
-		"hung_disk":       func(_ *simulation, target *simNode) { target.stallDisk(faultTime) },
+		"hung_disk":       func(_ *simulation, target *simNode) { target.stallDisk(faultTime, isAnyFile) },
 		"peer_partition":  func(s *simulation, target *simNode) { s.isolateNodes(target) },
 		"host_partition":  func(s *simulation, target *simNode) { s.fabric.Partition(getHosts(target), listOtherHosts(s, target)) },
 		"outbound_block":  func(s *simulation, target *simNode) { s.fabric.Block(getHosts(target), listOtherHosts(s, target)) },

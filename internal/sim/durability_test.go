@@ -60,7 +60,7 @@ func TestAcknowledgedWrite_SurvivesPowerLossOnItsOnlyReachableReplica(t *testing
 		key, survivor := s.getKey(testedShard, "key"), followers[1]
 		s.isolateNodes(followers[2:]...)
 		time.Sleep(2 * time.Second)
-		survivor.stallDisk(50 * time.Millisecond)
+		survivor.stallDisk(50*time.Millisecond, isAnyFile)
 		s.applyOnAny(newPut(key, "acknowledged"), leader, followers[0], survivor)
 		survivor.crashProcess(simdisk.PowerLoss)
 		s.healNetwork()
@@ -125,12 +125,16 @@ func TestFailedSync_StopsAcknowledgementsAndIsReported(t *testing.T) {
 }
 
 // CockroachDB #32631 lost entries on a full disk, and in Raft Engine #344
-// recovery itself needed space. The disk is full from the start of its first
-// segment, because a log that recycles segments needs no more space.
+// recovery itself needed space. Another writer takes all space that the node frees.
 func TestFullDisk_IsReportedAndRecoversWhenSpaceReturns(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, target *simNode, _ []*simNode) {
 		stopProbes := s.startProbes(s.listDataShards()...)
 		target.fillDisk(0)
+		target.setInterceptor(func(simdisk.Operation) error {
+			device := target.getDisk()
+			device.SetCapacity(device.GetUsedBytes())
+			return nil
+		})
 		s.waitUntil(15*time.Second, "an error that names the full disk", func() error {
 			status, _ := target.getStatus()
 			if report := status.GetProblem() + target.getExitErrors(); !strings.Contains(report, syscall.ENOSPC.Error()) {
@@ -140,10 +144,9 @@ func TestFullDisk_IsReportedAndRecoversWhenSpaceReturns(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		target.crashProcess(simdisk.TornPowerLoss)
-		target.fillDisk(0)
 		target.startProcess()
 		time.Sleep(20 * time.Second)
-		target.restoreDiskSpace()
+		s.healAll()
 		target.waitUntilReady()
 		s.requireLatency(stopProbes(), 2*time.Second)
 	})

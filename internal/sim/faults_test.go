@@ -95,7 +95,7 @@ func (i *injection) drawCrashMode() simdisk.CrashMode {
 func (i *injection) drawShard() uint32 { return i.random.Uint32N(uint32(i.options.shardCount) + 1) }
 
 func (i *injection) drawPathFilter() func(string) bool {
-	return pickOne(i.random, isLogFile, isTableFile, isTableFile, func(string) bool { return true })
+	return pickOne(i.random, isLogFile, isTableFile, isTableFile, isAnyFile)
 }
 
 func (i *injection) restartTargetLater() {
@@ -157,7 +157,7 @@ func (i *injection) restartGracefully() {
 func (n *simNode) pauseProcess(duration time.Duration) {
 	if current := n.getProcess(); current != nil {
 		current.network.SetPaused(true)
-		n.stallDisk(duration)
+		n.stallDisk(duration, isAnyFile)
 		time.Sleep(duration)
 		current.network.SetPaused(false)
 	}
@@ -226,7 +226,7 @@ func (i *injection) resetConnections() {
 }
 
 func (i *injection) stallTargetDisk() {
-	i.target.stallDisk(i.duration)
+	i.target.stallDisk(i.duration, pickOne(i.random, isAnyFile, isLogFile, isTableFile))
 	time.Sleep(i.duration)
 }
 
@@ -281,6 +281,9 @@ func (i *injection) wipeDisk() {
 }
 
 func (i *injection) jumpClock() {
+	if i.options.replicaCount == 1 {
+		return // A single replica has no other clock to compare with.
+	}
 	offset := pickOne(i.random, 24*time.Hour, -24*time.Hour)
 	i.logEvent("move the clock of %s by %v", i.target.host, offset)
 	i.target.clockOffset.Store(int64(offset))
@@ -345,14 +348,9 @@ func (n *simNode) removeReplica(shard uint32, removed *simNode) error {
 // callAdmin sends an Admin request to each node until the metadata leader accepts it.
 func (s *simulation) callAdmin(call func(context.Context, adminv1.AdminClient) (*adminv1.Plan, error)) (err error) {
 	for _, machine := range s.nodes {
-		connection, dialError := s.adminDialer.Dial(machine.getClientAddress())
-		if dialError != nil {
-			return dialError
-		}
 		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-		_, err = call(ctx, adminv1.NewAdminClient(connection))
-		cancel()
-		if _ = connection.Close(); err == nil {
+		_, err = call(ctx, adminv1.NewAdminClient(machine.connection))
+		if cancel(); err == nil {
 			break
 		}
 	}

@@ -70,7 +70,7 @@ func (n *simNode) getStatus() (*nodev1.NodeStatus, error) {
 }
 
 func (n *simNode) getService() nodev1.NodeClient {
-	return n.simulation.connections.GetNode(n.getClientAddress())
+	return nodev1.NewNodeClient(n.connection)
 }
 
 func (m *monitor) observeStatus(machine *simNode, current *process, status *nodev1.NodeStatus) {

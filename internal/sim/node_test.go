@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/daemon"
 	"github.com/dorellpay/onelog/internal/node"
@@ -37,6 +39,8 @@ type simNode struct {
 	simulation *simulation
 	id         uint32
 	host       string
+	// connection comes from a host that no fault affects.
+	connection *grpc.ClientConn
 
 	clockOffset atomic.Int64 // a time.Duration
 	heldShard   atomic.Int64
@@ -104,6 +108,8 @@ func (n *simNode) startProcess() {
 	n.process = current
 	n.disk.SetHook(func(operation simdisk.Operation) error { return n.interceptOperation(current, operation) })
 	config := n.newConfig(current)
+	// The test's own connection returns as soon as the listener is open.
+	time.AfterFunc(time.Millisecond, n.connection.ResetConnectBackoff)
 	s.goroutines.Go(func() {
 		defer close(current.exited)
 		err := daemon.Run(ctx, config)
@@ -163,6 +169,7 @@ func (n *simNode) interceptOperation(current *process, operation simdisk.Operati
 	return err
 }
 
+func isAnyFile(string) bool        { return true }
 func isLogFile(path string) bool   { return strings.HasPrefix(path, dataDirectory+"/log/") }
 func isTableFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/tables") }
 
@@ -283,12 +290,12 @@ func (n *simNode) restoreDiskSpace() {
 	n.disk.SetCapacity(simdisk.DefaultCapacity)
 }
 
-// stallDisk blocks writes and syncs for duration, and returns at once.
-func (n *simNode) stallDisk(duration time.Duration) {
+// stallDisk blocks the I/O of matching paths for duration, and returns at once.
+func (n *simNode) stallDisk(duration time.Duration, matchesPath func(string) bool) {
 	n.simulation.logEvent("stall the disk of %s for %v", n.host, duration)
 	endTime := time.Now().Add(duration)
 	n.setInterceptor(func(operation simdisk.Operation) error {
-		if canBlock(operation) {
+		if matchesPath(operation.Path) && canBlock(operation) {
 			time.Sleep(time.Until(endTime))
 		}
 		return nil

@@ -47,6 +47,8 @@ func TestSnapshot_SucceedsAfterInterruptionsAndPinsNoLog(t *testing.T) {
 func TestSnapshots_DelayNoWriteAndCauseNoElection(t *testing.T) {
 	options := newOptions()
 	options.shardCount, options.snapshotRate, options.workload.GroupCount = 12, 64<<10, 1
+	// The large values must not throttle the shards by themselves.
+	options.memtableBudget, options.replayBudget, options.retentionBudget = 16<<20, 1<<20, 1<<20
 	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
 		target, before := followers[0], s.waitUntilBalanced()
 		var shards []uint32 // The others return to the target after its rebuild.
@@ -65,6 +67,30 @@ func TestSnapshots_DelayNoWriteAndCauseNoElection(t *testing.T) {
 		for _, shard := range shards {
 			require.Equal(s.t, before.getTerm(shard), after.getTerm(shard), "term of shard %d", shard)
 		}
+	})
+}
+
+// A flush that waits for the log holds older values than the snapshot.
+func TestSnapshot_IsNotOverwrittenByAFlushInProgress(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+		key, target, stallTime := s.getKey(testedShard, "key"), followers[0], truncationDelay+4*time.Second
+		target.heldShard.Store(int64(testedShard))
+		s.applyRequest(newPut(key, strings.Repeat("old", 4<<10)))
+		s.stopWorkload()
+		time.Sleep(200 * time.Millisecond)
+		target.stallDisk(stallTime, isLogFile)
+		s.applyRequest(newIncrement(s.getKey(testedShard+1, "counter")))
+		target.heldShard.Store(noShard)
+		time.Sleep(time.Second)
+
+		s.isolateNodes(target)
+		s.applyRequest(newPut(key, "new"))
+		s.startWorkload()
+		time.Sleep(truncationDelay)
+		s.healNetwork()
+		time.Sleep(stallTime - truncationDelay)
+		target.requireCounterAtLeast(snapshotCounter, 1)
+		require.Equal(s.t, "new", string(s.applyOnAny(newGet(key, follower), target).Results[0].Value))
 	})
 }
 

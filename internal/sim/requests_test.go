@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/history"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -75,12 +79,7 @@ func (s *simulation) readValue(key []byte) string {
 func (n *simNode) sendBatch(requests []*onelogv1.Request, timeout time.Duration) (responses []*onelogv1.Response) {
 	ctx, cancel := context.WithTimeout(n.simulation.ctx, timeout)
 	defer cancel()
-	connection, err := n.simulation.adminDialer.Dial(n.getClientAddress())
-	if err != nil {
-		return nil
-	}
-	defer connection.Close()
-	stream, err := onelogv1.NewKVClient(connection).Stream(ctx)
+	stream, err := onelogv1.NewKVClient(n.connection).Stream(ctx, grpc.WaitForReady(true))
 	if err != nil || stream.Send(&onelogv1.RequestBatch{Requests: requests, DisableForwarding: true}) != nil {
 		return nil
 	}
@@ -100,6 +99,36 @@ func (n *simNode) sendRequest(request *onelogv1.Request, timeout time.Duration) 
 		return responses[0]
 	}
 	return &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_UNKNOWN}
+}
+
+// oldestReadClient sends each read to all nodes and returns the oldest answer.
+// It finds a deposed leader that still answers, which a routing client would
+// have left. It passes writes to the embedded client.
+type oldestReadClient struct {
+	history.Client
+	nodes []*simNode
+}
+
+func (c oldestReadClient) Do(ctx context.Context, request *onelogv1.Request) *onelogv1.Response {
+	if (&history.Call{Request: request}).IsWrite() {
+		return c.Client.Do(ctx, request)
+	}
+	responses := make([]*onelogv1.Response, len(c.nodes))
+	var readers sync.WaitGroup
+	for index, machine := range c.nodes {
+		readers.Go(func() { responses[index] = machine.sendRequest(request, 50*time.Millisecond) })
+	}
+	readers.Wait()
+	sumVersions := func(response *onelogv1.Response) (sum uint64) {
+		if response.Outcome != outcomeApplied {
+			return math.MaxUint64
+		}
+		for _, result := range response.Results {
+			sum += result.Version
+		}
+		return sum
+	}
+	return slices.MinFunc(responses, func(a, b *onelogv1.Response) int { return cmp.Compare(sumVersions(a), sumVersions(b)) })
 }
 
 // watchReads reads key from each of machines at every consistency, until the
@@ -169,6 +198,9 @@ func (s *simulation) startProbes(shards ...uint32) (stop func() []*probe) {
 					startTime := time.Now()
 					response := s.sendThroughClient(newIncrement(current.key), recoveryTimeout)
 					current.latencies = append(current.latencies, time.Since(startTime))
+					if time.Since(startTime) > normalLatencyLimit/2 {
+						s.logEvent("an increment of %s took %v", current.key, time.Since(startTime))
+					}
 					if s.ctx.Err() == nil && (response.Outcome != outcomeApplied || response.Results[0].Counter != int64(len(current.latencies))) {
 						s.reportViolation("increment %d of %s returned %v", len(current.latencies), current.key, response)
 						return
@@ -198,7 +230,6 @@ func (s *simulation) listDataShards() (shards []uint32) {
 func (s *simulation) requireLatency(probes []*probe, limit time.Duration) {
 	s.t.Helper()
 	for _, current := range probes {
-		s.logEvent("longest increment of %s: %v", current.key, current.getMaxLatency())
 		require.LessOrEqual(s.t, current.getMaxLatency(), limit, "longest increment of %s", current.key)
 	}
 }

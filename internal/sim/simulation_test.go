@@ -75,16 +75,14 @@ func newOptions() options {
 
 // simulation is one cluster in one bubble.
 type simulation struct {
-	t          *testing.T
-	options    options
-	ctx        context.Context // ends when the simulation shuts down
-	goroutines sync.WaitGroup
-	log        *eventLog
-	fabric     *simnet.Fabric
-	nodes      []*simNode
-	// adminDialer is on a host that no fault affects.
+	t           *testing.T
+	options     options
+	ctx         context.Context // ends when the simulation shuts down
+	goroutines  sync.WaitGroup
+	log         *eventLog
+	fabric      *simnet.Fabric
+	nodes       []*simNode
 	adminDialer rpc.Dialer
-	connections *cluster.Connections
 	monitor     *monitor
 	// mayHaveDrains is set once a drain was requested, whatever its outcome.
 	mayHaveDrains atomic.Bool
@@ -156,24 +154,26 @@ func (s *simulation) setUp(t *testing.T) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.t, s.ctx, s.fabric, s.log.startTime = t, ctx, simnet.New(s.options.seed), time.Now()
 	s.logEvent("options: %+v", s.options)
+	s.adminDialer, s.monitor = rpc.Dialer{Network: s.fabric.Start("admin")}, newMonitor(s)
 	for index := range s.options.nodeCount {
 		random := rand.New(rand.NewPCG(s.options.seed, uint64(index)))
 		machine := &simNode{simulation: s, id: uint32(index + 1), host: fmt.Sprintf("node%d", index+1), random: random, disk: simdisk.New(random.Uint64())}
 		machine.heldShard.Store(noShard)
+		var err error
+		machine.connection, err = s.adminDialer.Dial(machine.getClientAddress())
+		require.NoError(t, err)
 		s.nodes = append(s.nodes, machine)
 	}
-	s.adminDialer = rpc.Dialer{Network: s.fabric.Start("admin")}
-	s.connections, s.monitor = cluster.NewConnections(s.adminDialer.Dial), newMonitor(s)
 	return func() {
 		s.stopWorkload()
+		cancel()
 		for _, current := range s.clients {
 			_ = current.Close()
 		}
-		cancel()
 		for _, machine := range s.nodes {
 			machine.crashProcess(simdisk.ProcessCrash)
+			_ = machine.connection.Close()
 		}
-		s.connections.Close()
 		s.goroutines.Wait()
 		// A bubble fails if it ends while a library's goroutine waits for a timer.
 		time.Sleep(time.Minute)
@@ -230,6 +230,7 @@ func (s *simulation) startWorkload() {
 			require.NoError(s.t, err)
 			s.clientHosts, s.clients, config.Clients = append(s.clientHosts, host), append(s.clients, created), append(config.Clients, created)
 		}
+		config.Clients = append(config.Clients, oldestReadClient{s.clients[0], s.nodes})
 		s.workload = history.NewWorkload(config)
 	}
 	s.logEvent("start the workload; its clock reads %v", s.workload.GetElapsedTime())
