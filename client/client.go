@@ -88,7 +88,8 @@ func (c *Client) Do(ctx context.Context, request *onelogv1.Request) *onelogv1.Re
 //
 // done is called exactly once and must not block. It may call Submit. It runs
 // before Submit returns if the request is invalid, ctx has ended or the client
-// is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms.
+// is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms, or
+// about 400 ms behind many older requests of the same shard.
 func (c *Client) Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response)) {
 	c.router.Submit(ctx, request, done)
 }

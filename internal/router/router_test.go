@@ -186,6 +186,18 @@ func TestSubmit_ReportsUnknownOnlyForSentWritesWhenContextEnds(t *testing.T) {
 	})
 }
 
+func TestSubmit_EndsRequestBehindManyOlderOnes(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(servertest.Attempt) {})
+		older := f.submitWrites(1, 5000, 2*time.Second)
+		startTime := time.Now()
+		requireFailure(t, request.Unknown, timeout, <-f.submitWrites(1, 1, 100*time.Millisecond))
+		require.Less(t, time.Since(startTime), 500*time.Millisecond)
+		time.Sleep(2*time.Second + 25*time.Millisecond - time.Since(startTime))
+		require.Len(t, older, 5000)
+	})
+}
+
 func TestClose_EndsEveryRequest(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.SetHandler(func(servertest.Attempt) {})

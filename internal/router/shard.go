@@ -20,7 +20,10 @@ type shard struct {
 
 	mutex sync.Mutex
 	// The calls are in order of submission, and therefore of sequence number.
-	head, tail       *call
+	head, tail *call
+	// sweepCursor is the call at which the next sweep continues, or nil.
+	sweepCursor      *call
+	callCount        int
 	outstandingBytes int64
 	nextSequence     uint64
 	// isActive is set while the shard is in Router.activeShards or being swept.
@@ -54,6 +57,7 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.tail.next = c
 	}
 	s.tail = c
+	s.callCount++
 	if c.expiresAt != 0 {
 		s.nextSequence++
 		c.appendSession(&onelogv1.Session{
@@ -205,6 +209,10 @@ func (s *shard) finish(c *call, response *onelogv1.Response) {
 	} else {
 		c.next.previous = c.previous
 	}
+	if s.sweepCursor == c {
+		s.sweepCursor = c.next
+	}
+	s.callCount--
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.outstandingBytes -= c.getCost()
 	s.router.outstandingBytes.Add(-c.getCost())

@@ -1,11 +1,18 @@
 package router
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// sweepInterval is the resolution of all timeouts and backoffs. One periodic
 	// sweep replaces a timer per request.
 	sweepInterval = 20 * time.Millisecond
+	// A sweep visits at least minSweptCount calls of a shard, and every call is
+	// visited at least once in about sweepsPerCycle sweeps.
+	minSweptCount  = 8
+	sweepsPerCycle = 16
 	// slowCallDelay is when a call on a responsive node starts to cause probes.
 	slowCallDelay = 500 * time.Millisecond
 )
@@ -60,14 +67,29 @@ func (r *Router) runSweeps() {
 }
 
 // sweep ends expired calls, dispatches waiting ones and probes for slow ones.
+//
+// Visiting all calls would make an overloaded client slower still. The oldest
+// calls are the first to expire or be late, so a sweep starts there, and then
+// visits the next part of the list.
 func (s *shard) sweep(now time.Duration) (ended []*call, isActive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.router.isClosed.Load() {
 		return nil, false
 	}
-	for next := s.head; next != nil; {
-		c := next
+	ended, resumption := s.sweepCalls(s.head, minSweptCount, now, nil)
+	if resumption != nil {
+		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(s.callCount/sweepsPerCycle, minSweptCount), now, ended)
+	}
+	s.isActive = s.head != nil
+	return ended, s.isActive
+}
+
+// sweepCalls visits calls from next on until idleLimit of them needed no action,
+// and returns the call that follows. It appends expired calls to ended.
+func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended []*call) ([]*call, *call) {
+	for next != nil && idleLimit > 0 {
+		c, previousLink := next, next.link
 		next = c.next
 		if reason := c.getEndReason(now); reason != nil {
 			ended = append(ended, s.abandon(c, reason))
@@ -79,9 +101,11 @@ func (s *shard) sweep(now time.Duration) (ended []*call, isActive bool) {
 		if c.link == nil {
 			s.dispatch(c, now)
 		}
+		if c.link == previousLink {
+			idleLimit--
+		}
 	}
-	s.isActive = s.head != nil
-	return ended, s.isActive
+	return ended, next
 }
 
 // checkAttempt withdraws an attempt that another node can take over at no risk,
