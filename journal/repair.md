@@ -57,3 +57,10 @@ separate the cost of the moves from contention.
 
 The first end-to-end run found that `status` still listed a node just after `node remove` had returned, because the topology had
 not been pushed yet. Fleet commands now wait for that.
+
+Two tests passed but took 27 s and 34 s, and both delays were real:
+
+- A membership change that had been sent to a node just before it hung held its shard for the call's 30 s timeout. A failed poll
+  now cancels the calls to that node.
+- After `verify` removed a divergent replica, the shard stayed one short for 29 s, until the next poll with replicas. `verify`, the
+  scrub and `recover` now ask the controller for a round.

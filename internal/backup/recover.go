@@ -158,6 +158,7 @@ func (r *Recovery) Execute(ctx context.Context, client *cluster.Client, scratch 
 	for _, shard := range r.Shards {
 		shards[shard.ShardID], shardIDs = shard, append(shardIDs, shard.ShardID)
 	}
+	defer client.RequestRepair(ctx)
 	getNodeIDs := func(shardID uint32) []uint32 { return shards[shardID].NodeIDs }
 	return cluster.ForEachShard(ctx, shardIDs, getNodeIDs, installsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
 		if err := r.recoverShard(ctx, client, shards[shardID], scratch); err != nil {

@@ -21,14 +21,27 @@ const maxNodesPerRequest = 1000
 // the reconciler.
 type adminService struct {
 	adminv1.UnimplementedAdminServer
-	dial      DialFunc
-	metadata  metadata
-	planEdits chan<- struct{}
+	dial          DialFunc
+	metadata      metadata
+	roundRequests chan<- struct{}
 }
 
 func (s *adminService) GetPlan(ctx context.Context, _ *adminv1.GetPlanRequest) (*adminv1.Plan, error) {
 	stored, err := s.loadPlan(ctx)
 	return stored.plan, err
+}
+
+func (s *adminService) Reconcile(ctx context.Context, _ *adminv1.ReconcileRequest) (*adminv1.Plan, error) {
+	stored, err := s.loadPlan(ctx)
+	s.requestRound()
+	return stored.plan, err
+}
+
+func (s *adminService) requestRound() {
+	select {
+	case s.roundRequests <- struct{}{}:
+	default:
+	}
 }
 
 func (s *adminService) loadPlan(ctx context.Context) (storedPlan, error) {
@@ -71,10 +84,7 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 		}
 		plan.Topology.Version++
 		if _, err = s.metadata.storePlan(ctx, plan, stored.version); err == nil {
-			select {
-			case s.planEdits <- struct{}{}:
-			default:
-			}
+			s.requestRound()
 			return plan, nil
 		} else if !errors.Is(err, errConflict) {
 			break

@@ -178,6 +178,16 @@ func (c *Client) CallAdmin(ctx context.Context, call func(context.Context, admin
 	return plan, nil
 }
 
+// RequestRepair tells the controller that a shard is short of replicas. It has no
+// error, because the controller also finds that by itself, within 30 seconds.
+func (c *Client) RequestRepair(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	_, _ = c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.Reconcile(ctx, &adminv1.ReconcileRequest{})
+	})
+}
+
 // Progress is the work that remains until the cluster matches its plan.
 type Progress struct {
 	// ShardCount is the number of shards whose members differ from the plan.

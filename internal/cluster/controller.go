@@ -57,8 +57,8 @@ type Config struct {
 type Controller struct {
 	config   Config
 	metadata metadata
-	// planEdits starts a round after an Admin call.
-	planEdits chan struct{}
+	// roundRequests starts a full round after an Admin call.
+	roundRequests chan struct{}
 
 	actionCount     *prometheus.CounterVec
 	unsettledShards prometheus.Gauge
@@ -72,9 +72,9 @@ func NewController(config Config) *Controller {
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	metrics := promauto.With(config.Registry)
 	controller := &Controller{
-		config:    config,
-		metadata:  metadata{config.Node},
-		planEdits: make(chan struct{}, 1),
+		config:        config,
+		metadata:      metadata{config.Node},
+		roundRequests: make(chan struct{}, 1),
 		actionCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "onelog_controller_actions_total", Help: "Completed repair and rebalancing actions.",
 		}, []string{"action"}),
@@ -93,7 +93,7 @@ func NewController(config Config) *Controller {
 
 // RegisterAdmin registers the Admin service.
 func (c *Controller) RegisterAdmin(registrar grpc.ServiceRegistrar) {
-	adminv1.RegisterAdminServer(registrar, &adminService{dial: c.config.Dial, metadata: c.metadata, planEdits: c.planEdits})
+	adminv1.RegisterAdminServer(registrar, &adminService{dial: c.config.Dial, metadata: c.metadata, roundRequests: c.roundRequests})
 }
 
 // Run returns nil once ctx has ended and all its goroutines have exited.

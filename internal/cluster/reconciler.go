@@ -49,6 +49,13 @@ type reconciler struct {
 	finishedPolls []planner.Poll
 	pollResults   chan planner.Poll
 	actionResults chan actionResult
+	// scopes holds the context of the actions in flight, by recipient.
+	scopes map[uint32]actionScope
+}
+
+type actionScope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 func newReconciler(controller *Controller, connections *Connections, tasks *sync.WaitGroup, stored storedPlan) *reconciler {
@@ -60,6 +67,7 @@ func newReconciler(controller *Controller, connections *Connections, tasks *sync
 		stored:        stored,
 		pollResults:   make(chan planner.Poll),
 		actionResults: make(chan actionResult),
+		scopes:        make(map[uint32]actionScope),
 	}
 }
 
@@ -74,8 +82,8 @@ func (r *reconciler) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.planEdits:
-			if update == nil {
+		case <-r.roundRequests:
+			if r.planner.RequestFullPoll(); update == nil {
 				nextRound = time.After(0)
 			}
 		case <-nextRound:
@@ -91,6 +99,9 @@ func (r *reconciler) run(ctx context.Context) {
 			}
 		case poll := <-r.pollResults:
 			r.finishedPolls = append(r.finishedPolls, poll)
+			if poll.Status == nil {
+				r.cancelActions(poll.Node.Id)
+			}
 			if poll.Round == round && update != nil {
 				if awaitedCount--; awaitedCount == 0 {
 					update = time.After(0)
@@ -163,9 +174,14 @@ func (r *reconciler) startActions(ctx context.Context) {
 		return
 	}
 	for _, action := range r.planner.StartActions() {
+		scope, found := r.scopes[action.Recipient.Id]
+		if !found {
+			scope.ctx, scope.cancel = context.WithCancel(ctx)
+			r.scopes[action.Recipient.Id] = scope
+		}
 		r.tasks.Go(func() {
 			result := actionResult{action: action}
-			result.membership, result.err = executeAction(ctx, r.connections, action)
+			result.membership, result.err = executeAction(scope.ctx, r.connections, action)
 			if ctx.Err() != nil {
 				return
 			}
@@ -178,6 +194,14 @@ func (r *reconciler) startActions(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		})
+	}
+}
+
+// cancelActions releases the shards that wait for a node that failed a poll.
+func (r *reconciler) cancelActions(nodeID uint32) {
+	if scope, found := r.scopes[nodeID]; found {
+		scope.cancel()
+		delete(r.scopes, nodeID)
 	}
 }
 

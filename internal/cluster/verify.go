@@ -92,6 +92,7 @@ func (c *Client) VerifyShard(ctx context.Context, shardID uint32) Verification {
 			if replica.Removed = err == nil; err != nil {
 				replica.Error = err.Error()
 			}
+			c.RequestRepair(ctx)
 		}
 	}
 	return result

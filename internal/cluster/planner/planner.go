@@ -184,6 +184,9 @@ func (p *Planner) observe(node *nodeState, poll Poll, now time.Time) bool {
 	return hasChanged || node.isServing() && !poll.OmitReplicas
 }
 
+// RequestFullPoll makes the next round poll the replicas.
+func (p *Planner) RequestFullPoll() { p.nextFullRound = 0 }
+
 // IsIdle reports whether the last round found no change and no work.
 func (p *Planner) IsIdle() bool { return p.nextFullRound > 0 && len(p.unsettled) == 0 }
 

@@ -122,6 +122,42 @@ func (*GetPlanRequest) Descriptor() ([]byte, []int) {
 	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
+type ReconcileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconcileRequest) Reset() {
+	*x = ReconcileRequest{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconcileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconcileRequest) ProtoMessage() {}
+
+func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconcileRequest.ProtoReflect.Descriptor instead.
+func (*ReconcileRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
 type AddNodesRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ClientAddresses []string               `protobuf:"bytes,1,rep,name=client_addresses,json=clientAddresses,proto3" json:"client_addresses,omitempty"`
@@ -131,7 +167,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +179,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +192,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AddNodesRequest) GetClientAddresses() []string {
@@ -175,7 +211,7 @@ type NodeSelection struct {
 
 func (x *NodeSelection) Reset() {
 	*x = NodeSelection{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +223,7 @@ func (x *NodeSelection) String() string {
 func (*NodeSelection) ProtoMessage() {}
 
 func (x *NodeSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +236,7 @@ func (x *NodeSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSelection.ProtoReflect.Descriptor instead.
 func (*NodeSelection) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeSelection) GetNodeIds() []uint32 {
@@ -221,7 +257,7 @@ type SetNodeAddressRequest struct {
 
 func (x *SetNodeAddressRequest) Reset() {
 	*x = SetNodeAddressRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +269,7 @@ func (x *SetNodeAddressRequest) String() string {
 func (*SetNodeAddressRequest) ProtoMessage() {}
 
 func (x *SetNodeAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +282,7 @@ func (x *SetNodeAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeAddressRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetNodeAddressRequest) GetNodeId() uint32 {
@@ -275,16 +311,18 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\fTargetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\"\x10\n" +
-	"\x0eGetPlanRequest\"<\n" +
+	"\x0eGetPlanRequest\"\x12\n" +
+	"\x10ReconcileRequest\"<\n" +
 	"\x0fAddNodesRequest\x12)\n" +
 	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\"*\n" +
 	"\rNodeSelection\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"W\n" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress2\xeb\x02\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress2\xb2\x03\n" +
 	"\x05Admin\x12A\n" +
-	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
+	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
+	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
 	"\bAddNodes\x12 .onelog.admin.v1.AddNodesRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
 	"\n" +
 	"DrainNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12D\n" +
@@ -303,33 +341,36 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                  // 0: onelog.admin.v1.Plan
 	(*GetPlanRequest)(nil),        // 1: onelog.admin.v1.GetPlanRequest
-	(*AddNodesRequest)(nil),       // 2: onelog.admin.v1.AddNodesRequest
-	(*NodeSelection)(nil),         // 3: onelog.admin.v1.NodeSelection
-	(*SetNodeAddressRequest)(nil), // 4: onelog.admin.v1.SetNodeAddressRequest
-	nil,                           // 5: onelog.admin.v1.Plan.TargetsEntry
-	(*v1.Topology)(nil),           // 6: onelog.node.v1.Topology
-	(*v1.Placement)(nil),          // 7: onelog.node.v1.Placement
+	(*ReconcileRequest)(nil),      // 2: onelog.admin.v1.ReconcileRequest
+	(*AddNodesRequest)(nil),       // 3: onelog.admin.v1.AddNodesRequest
+	(*NodeSelection)(nil),         // 4: onelog.admin.v1.NodeSelection
+	(*SetNodeAddressRequest)(nil), // 5: onelog.admin.v1.SetNodeAddressRequest
+	nil,                           // 6: onelog.admin.v1.Plan.TargetsEntry
+	(*v1.Topology)(nil),           // 7: onelog.node.v1.Topology
+	(*v1.Placement)(nil),          // 8: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	6, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	5, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	7, // 2: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	7, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	6, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	8, // 2: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
 	1, // 3: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
-	2, // 4: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
-	3, // 5: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
-	3, // 6: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
-	4, // 7: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
-	0, // 8: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0, // 9: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0, // 10: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0, // 11: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0, // 12: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	8, // [8:13] is the sub-list for method output_type
-	3, // [3:8] is the sub-list for method input_type
+	2, // 4: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
+	3, // 5: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
+	4, // 6: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
+	4, // 7: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
+	5, // 8: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
+	0, // 9: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0, // 10: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0, // 11: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0, // 12: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0, // 13: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0, // 14: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	9, // [9:15] is the sub-list for method output_type
+	3, // [3:9] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -346,7 +387,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Admin_GetPlan_FullMethodName        = "/onelog.admin.v1.Admin/GetPlan"
+	Admin_Reconcile_FullMethodName      = "/onelog.admin.v1.Admin/Reconcile"
 	Admin_AddNodes_FullMethodName       = "/onelog.admin.v1.Admin/AddNodes"
 	Admin_DrainNodes_FullMethodName     = "/onelog.admin.v1.Admin/DrainNodes"
 	Admin_RemoveNodes_FullMethodName    = "/onelog.admin.v1.Admin/RemoveNodes"
@@ -35,6 +36,9 @@ const (
 // committed plan, which the controller then carries out.
 type AdminClient interface {
 	GetPlan(ctx context.Context, in *GetPlanRequest, opts ...grpc.CallOption) (*Plan, error)
+	// Reconcile makes the controller read all memberships now, after a change
+	// that it did not make.
+	Reconcile(ctx context.Context, in *ReconcileRequest, opts ...grpc.CallOption) (*Plan, error)
 	// AddNodes adds empty nodes, and cancels the drain of known ones.
 	AddNodes(ctx context.Context, in *AddNodesRequest, opts ...grpc.CallOption) (*Plan, error)
 	// DrainNodes moves all replicas off the nodes.
@@ -57,6 +61,16 @@ func (c *adminClient) GetPlan(ctx context.Context, in *GetPlanRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Plan)
 	err := c.cc.Invoke(ctx, Admin_GetPlan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Reconcile(ctx context.Context, in *ReconcileRequest, opts ...grpc.CallOption) (*Plan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Plan)
+	err := c.cc.Invoke(ctx, Admin_Reconcile_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +126,9 @@ func (c *adminClient) SetNodeAddress(ctx context.Context, in *SetNodeAddressRequ
 // committed plan, which the controller then carries out.
 type AdminServer interface {
 	GetPlan(context.Context, *GetPlanRequest) (*Plan, error)
+	// Reconcile makes the controller read all memberships now, after a change
+	// that it did not make.
+	Reconcile(context.Context, *ReconcileRequest) (*Plan, error)
 	// AddNodes adds empty nodes, and cancels the drain of known ones.
 	AddNodes(context.Context, *AddNodesRequest) (*Plan, error)
 	// DrainNodes moves all replicas off the nodes.
@@ -132,6 +149,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) GetPlan(context.Context, *GetPlanRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetPlan not implemented")
+}
+func (UnimplementedAdminServer) Reconcile(context.Context, *ReconcileRequest) (*Plan, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reconcile not implemented")
 }
 func (UnimplementedAdminServer) AddNodes(context.Context, *AddNodesRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddNodes not implemented")
@@ -180,6 +200,24 @@ func _Admin_GetPlan_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).GetPlan(ctx, req.(*GetPlanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Reconcile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReconcileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Reconcile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Reconcile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Reconcile(ctx, req.(*ReconcileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -266,6 +304,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetPlan",
 			Handler:    _Admin_GetPlan_Handler,
+		},
+		{
+			MethodName: "Reconcile",
+			Handler:    _Admin_Reconcile_Handler,
 		},
 		{
 			MethodName: "AddNodes",
