@@ -51,6 +51,7 @@ overhead and not snapshot bandwidth). One run each, on a shared 32-core host wit
 | That 100 s benchmark | 0 errors, all answers verified; write p50 13 ms, p99 135 ms, maximum 914 ms |
 | `verify` of 1,501 shards afterwards | 18 s, all consistent |
 | `backup` of 1.08 million records (55 MiB) | 2.2 s |
+| `restore` of that backup on 15 nodes | 8.6 s; `verify` consistent |
 
 The p99 was about 30 ms in samples before and after the moves. On this host, with 60 processes and other work, the run cannot
 separate the cost of the moves from contention.
