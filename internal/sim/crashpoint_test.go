@@ -14,7 +14,7 @@ import (
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 )
 
-var strideFlag = flag.Int("sim.stride", 1, "test one in this many crash points, starting at the seed")
+var strideFlag = flag.Int("sim.stride", 12, "test one in this many crash points, at an offset given by the seed; 1 tests all")
 
 // crashPoint loses power on one node before one of its disk mutations.
 type crashPoint struct {

@@ -4,6 +4,7 @@
 //
 //	go test ./internal/sim                                    # the fixed quick set
 //	go test ./internal/sim -run RandomFaults -sim.seed 1234   # one seed
+//	go test ./internal/sim -run EveryOperation -sim.stride 1  # every crash point
 //	internal/sim/run-seeds.sh 1 10000                         # a range, in parallel
 //
 // A seed determines the cluster's shape, the fault schedule, the workload's

@@ -232,6 +232,7 @@ func TestHeldFlush_BoundsTheLogAndDelaysNoOtherShard(t *testing.T) {
 			status = leader.requireStatus()
 		}
 		require.Equal(s.t, []uint32{testedShard}, status.PinningShardIds)
+		leader.requireCounterAtLeast("log_moved_bytes", 1)
 		s.requireLatency(stopProbes(), normalLatencyLimit)
 
 		s.crashNodes(simdisk.PowerLoss, liveNodes...)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/sim/simnet"
-	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // clockSettleTime separates the clock faults of two nodes. It covers the
@@ -314,13 +311,6 @@ func (i *injection) transferLeaderships() {
 	}
 }
 
-func (n *simNode) transferLeadership(shard uint32, successor *simNode) error {
-	ctx, cancel := context.WithTimeout(n.simulation.ctx, 200*time.Millisecond)
-	defer cancel()
-	_, err := n.getService().TransferLeadership(ctx, &nodev1.TransferLeadershipRequest{ShardId: shard, NodeId: successor.id})
-	return err
-}
-
 // removeRandomReplica leaves it to the controller to erase the replica and to add a new one.
 func (i *injection) removeRandomReplica() {
 	shard := i.drawShard()
@@ -329,54 +319,10 @@ func (i *injection) removeRandomReplica() {
 	}
 }
 
-// removeReplica asks this node to remove the replica on another node.
-func (n *simNode) removeReplica(shard uint32, removed *simNode) error {
-	status, err := n.getStatus()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(n.simulation.ctx, 2*time.Second)
-	defer cancel()
-	_, err = n.getService().ChangeMembership(ctx, &nodev1.ChangeMembershipRequest{
-		ShardId: shard, ExpectedVersion: findReplica(status, shard).GetMembership().GetVersion(),
-		Action: nodev1.ChangeMembershipRequest_ACTION_REMOVE, NodeId: removed.id,
-	})
-	n.simulation.logEvent("ask %s to remove %s from shard %d: error %v", n.host, removed.host, shard, err)
-	return err
-}
-
-// callAdmin sends an Admin request to each node until the metadata leader accepts it.
-func (s *simulation) callAdmin(call func(context.Context, adminv1.AdminClient) (*adminv1.Plan, error)) (err error) {
-	for _, machine := range s.nodes {
-		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-		_, err = call(ctx, adminv1.NewAdminClient(machine.connection))
-		if cancel(); err == nil {
-			break
-		}
-	}
-	return err
-}
-
 // drainTarget moves the target's replicas away, and later back. The cluster
 // refuses that unless it has a spare node.
 func (i *injection) drainTarget() {
-	i.mayHaveDrains.Store(true)
-	i.logEvent("drain %s: error %v", i.target.host, i.callAdmin(func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-		return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: []uint32{i.target.id}})
-	}))
+	i.logEvent("drain %s: error %v", i.target.host, i.drainNode(i.target))
 	time.Sleep(i.duration)
 	_ = i.addNodes(i.target.getClientAddress()) // healAndVerify repeats it.
-}
-
-func (s *simulation) addNodes(addresses ...string) error {
-	return s.callAdmin(func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-		return admin.AddNodes(ctx, &adminv1.AddNodesRequest{ClientAddresses: addresses})
-	})
-}
-
-func (s *simulation) cancelDrains() error {
-	if !s.mayHaveDrains.Load() {
-		return nil
-	}
-	return s.addNodes(s.getEndpoints()...)
 }

@@ -23,8 +23,8 @@ const (
 
 // coverageCounters name the mechanisms that the quick set must exercise.
 var coverageCounters = []string{
-	flushCounter, snapshotCounter, "log_truncated_segments", "log_moved_bytes", "compaction_bytes", "expiry_bytes",
-	"elections", "leadership_transfers", "membership_changes", "replicas_erased",
+	flushCounter, snapshotCounter, "log_truncated_segments", "compaction_bytes", "expiry_bytes",
+	"elections", "leadership_transfers", "membership_changes",
 }
 
 func drawOptions(seed uint64, random *rand.Rand) options {

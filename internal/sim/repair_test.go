@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -157,6 +158,24 @@ func TestEmptyDisks_AreRebuiltWhenOneHeldTheMetadataLeader(t *testing.T) {
 		for machine, storeID := range storeIDs {
 			machine.waitUntilRebuilt(storeID)
 		}
+	})
+}
+
+func TestDrain_MovesAndErasesEveryReplicaWithoutClientErrors(t *testing.T) {
+	options := newOptions()
+	options.nodeCount = 6
+	runScenario(t, options, func(s *simulation, target *simNode, others []*simNode) {
+		stopProbes, replicaCount := s.startProbes(s.listDataShards()...), len(target.requireStatus().Replicas)
+		require.NoError(s.t, s.drainNode(target))
+		s.waitUntil(recoveryTimeout, "no replica on the drained node", func() error {
+			if replicas := target.requireStatus().Replicas; len(replicas) > 0 {
+				return fmt.Errorf("%s has %v", target.host, replicas)
+			}
+			_, err := s.surveyHealthyNodes(others)
+			return err
+		})
+		target.requireCounterAtLeast("replicas_erased", replicaCount)
+		s.requireLatency(stopProbes(), failoverLimit)
 	})
 }
 
