@@ -33,7 +33,7 @@ Only the batch size is a result. Latency and CPU follow the other load on the ho
 ## Other decisions
 
 - `Submit` encodes the request at once. The sender then only concatenates bytes, the caller may reuse its request, and a timeout cannot race with marshaling. The session and each attempt's ID are appended as further protobuf fields, since the last occurrence wins.
-- One sweep every 20 ms over the shards that have requests replaces a timer and a context callback per request.
+- One sweep every 20 ms over the shards that have requests, with bounded work, replaces a timer and a context callback per request.
 - Decoding is 27% of the benchmark's profile, mostly one allocation per nested message. A decoder with slabs could save perhaps 0.4 µs per request. Not built: it would duplicate generated code for 1% of the budget.
 
 ## Limit

@@ -40,6 +40,10 @@ Opening that many connections still takes 2 to 5 s on such a host.
 
 Retrying a refusal for overload until the deadline multiplies the load, and never retrying turns a brief throttle into errors. Each success earns a tenth of a retry, so retries add at most 10%. A write whose outcome is unknown is exempt, because its caller needs the result.
 
+The first sweep visited every unanswered request every 20 ms. With several 100,000 of them it was 21% of the client's profile. It now visits each shard's oldest requests and a sixteenth of the rest, and a refusal by the client's own bound happens before encoding and without a lock. Neither gain could be separated from the noise of the shared host.
+
+The `overload` scenario first showed refusals after 2 s, and the guess was queues ahead of the nodes' admission. It was the load generator, which fell behind on the cores that it shared with the nodes. With the 5 nodes on 2 cores and the generator on 6 others, at three times capacity, refusals had a p50 of 7 to 15 ms and a p99 of 84 and 241 ms before these two changes, 222 and 416 ms after them. Capacity varied from 42,000 to 124,000 writes/s between those runs.
+
 ## Graceful stop
 
 A forwarded put without an identity cannot be repeated, so closing a stream under it would be a visible error. The stopping node marks a response as draining, the peer closes its sending side, and the node answers everything before it ends the stream.

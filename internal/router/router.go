@@ -17,6 +17,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,7 @@ type Config struct {
 	// AllowsForwarding asks nodes to forward every request instead of naming the
 	// leader. It costs a hop, so only the benchmark of forwarding sets it.
 	AllowsForwarding bool
-	// MaxOutstandingBytes bounds the memory of unanswered requests: see admit.
+	// MaxOutstandingBytes bounds the memory of unanswered requests: see shard.isFull.
 	// 0 means DefaultMaxOutstandingBytes.
 	MaxOutstandingBytes int64
 	// OnStaleRouting, if set, asks for a call of SetRouting. It must not block.
@@ -87,6 +88,7 @@ type Router struct {
 	hasConfirmedTime bool
 
 	outstandingBytes atomic.Int64
+	fullMessage      string
 	retryBudget      retryBudget
 
 	retryCount, overloadCount, probeCount, batchCount atomic.Uint64
@@ -101,12 +103,13 @@ func New(config Config, routing *onelogv1.Routing) *Router {
 	var random [8]byte
 	rand.Read(random[:])
 	r := &Router{
-		config:    config,
-		clusterID: routing.ClusterId,
-		clientID:  max(binary.LittleEndian.Uint64(random[:]), 1),
-		startTime: time.Now(),
-		shards:    make([]atomic.Pointer[shard], len(routing.Shards)),
-		activated: make(chan struct{}, 1),
+		config:      config,
+		clusterID:   routing.ClusterId,
+		clientID:    max(binary.LittleEndian.Uint64(random[:]), 1),
+		startTime:   time.Now(),
+		shards:      make([]atomic.Pointer[shard], len(routing.Shards)),
+		activated:   make(chan struct{}, 1),
+		fullMessage: fmt.Sprintf("unanswered requests exceed the limit of %d bytes", config.MaxOutstandingBytes),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.retryBudget.credit.Store(initialRetryCredit)
@@ -171,10 +174,15 @@ func (r *Router) Do(ctx context.Context, message *onelogv1.Request) *onelogv1.Re
 func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) *call {
 	slot, failure := request.ValidateContent(message)
 	if failure == nil {
-		now := r.getNow()
-		c := r.newCall(ctx, message, done, now)
-		if failure = r.getShard(keyspace.GetShard(slot, uint32(len(r.shards)))).addCall(c, now); failure == nil {
-			return c
+		if s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards)))); s.isFull() {
+			r.overloadCount.Add(1)
+			failure = &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: r.fullMessage}
+		} else {
+			now := r.getNow()
+			c := r.newCall(ctx, message, done, now)
+			if failure = s.addCall(c, now); failure == nil {
+				return c
+			}
 		}
 	}
 	done(request.NewRefusal(message.GetId(), failure))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -15,17 +16,17 @@ import (
 // Sequence numbers are per shard, so a shard without a quorum makes no other
 // shard keep results.
 type shard struct {
-	router *Router
-	id     uint32
+	router           *Router
+	id               uint32
+	outstandingBytes atomic.Int64
 
 	mutex sync.Mutex
 	// The calls are in order of submission, and therefore of sequence number.
 	head, tail *call
 	// sweepCursor is the call at which the next sweep continues, or nil.
-	sweepCursor      *call
-	callCount        int
-	outstandingBytes int64
-	nextSequence     uint64
+	sweepCursor  *call
+	callCount    int
+	nextSequence uint64
 	// isActive is set while the shard is in Router.activeShards or being swept.
 	isActive bool
 
@@ -39,7 +40,7 @@ type shard struct {
 	probeCursor            uint32
 }
 
-// addCall admits and dispatches a new call.
+// addCall registers and dispatches a new call.
 func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	if err := c.ctx.Err(); err != nil {
 		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v", err)
@@ -47,9 +48,10 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	r := s.router
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if failure := s.admit(c); failure != nil {
-		return failure
+	if r.isClosed.Load() {
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
 	}
+	s.addOutstandingBytes(c.getCost())
 	c.shard, c.previous, c.sequence = s, s.tail, s.nextSequence
 	if s.tail == nil {
 		s.head = c
@@ -75,21 +77,18 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	return nil
 }
 
-// admit reserves the call's memory. Beyond MaxOutstandingBytes, only shards
-// below an equal share of it are admitted, so that stuck shards exclude no other.
-func (s *shard) admit(c *call) *onelogv1.Error {
+// isFull applies MaxOutstandingBytes. Beyond it, only shards below an equal share
+// of it are admitted, so that stuck shards exclude no other. It takes no lock and
+// precedes encoding, because refusals must be cheap when they are frequent.
+func (s *shard) isFull() bool {
 	r := s.router
-	if r.isClosed.Load() {
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
-	}
 	limit, total := r.config.MaxOutstandingBytes, r.outstandingBytes.Load()
-	if total >= limit && (total >= 2*limit || s.outstandingBytes*int64(len(r.shards)) >= limit) {
-		r.overloadCount.Add(1)
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "unanswered requests hold %d bytes, and the limit is %d", total, limit)
-	}
-	r.outstandingBytes.Add(c.getCost())
-	s.outstandingBytes += c.getCost()
-	return nil
+	return total >= limit && (total >= 2*limit || s.outstandingBytes.Load()*int64(len(r.shards)) >= limit)
+}
+
+func (s *shard) addOutstandingBytes(delta int64) {
+	s.outstandingBytes.Add(delta)
+	s.router.outstandingBytes.Add(delta)
 }
 
 // dispatch starts an attempt of a waiting call if there is a node to send it to.
@@ -214,8 +213,7 @@ func (s *shard) finish(c *call, response *onelogv1.Response) {
 	}
 	s.callCount--
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
-	s.outstandingBytes -= c.getCost()
-	s.router.outstandingBytes.Add(-c.getCost())
+	s.addOutstandingBytes(-c.getCost())
 
 	response.Id = c.callerID
 	if c.isUnknown {
