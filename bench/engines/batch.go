@@ -67,7 +67,7 @@ func openBatchStore(c config) (*batchStore, error) {
 	}
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      c.tuning.BlockSize,
-		IndexBlockSize: 8 * c.tuning.BlockSize,
+		IndexBlockSize: 2 * c.tuning.BlockSize,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return c.tuning.Compression },
 	}

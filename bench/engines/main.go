@@ -36,7 +36,7 @@ func parseFlags() (config, error) {
 	flag.StringVar(&c.variant, "variant", "ingest", "ingest, wal (batches, WAL on) or nowal (batches, WAL off)")
 	flag.StringVar(&c.directory, "dir", "", "parent of the temporary data directory; must be on a real disk")
 	flag.StringVar(&c.profilePath, "cpu-profile", "", "file for a CPU profile of the measured writes")
-	flag.Uint64Var(&c.accountCount, "accounts", 1_100_000, "preloaded accounts, each with a balance and a hold (235 bytes)")
+	flag.Uint64Var(&c.accountCount, "accounts", 1_100_000, "preloaded accounts, each with a balance and a hold (275 bytes)")
 	flag.Uint64Var(&c.warmupCount, "warmup", 15_000_000, "writes before the measurement")
 	flag.Uint64Var(&c.writeCount, "writes", 30_000_000, "measured writes")
 	flag.Int64Var(&c.memtableBudget, "memtable-budget", 192<<20, "bytes")

@@ -117,7 +117,7 @@ func newEngine(options Options) *Engine {
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
 	}
-	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/128+1))
+	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/64+1))
 	e.shards.Store(&[]*shard{})
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel}

@@ -30,11 +30,11 @@ type Tuning struct {
 	// BaseLevelFactor is the size of the level below 0, in memtable budgets.
 	BaseLevelFactor int64
 	TableSize       int64
-	// BlockSize is the size of a data block, and an eighth of an index block.
+	// BlockSize is the size of a data block, and half that of an index block.
 	BlockSize   int
 	Compression *sstable.CompressionProfile
 	// A shard is rewritten when its expired records reach both limits. The
-	// engine lowers MinExpiredBytes to 1/128 of a small memtable budget.
+	// engine lowers MinExpiredBytes to 1/64 of a small memtable budget.
 	ExpiredPercent, MinExpiredBytes uint64
 	// RewriteChunkSize bounds the bytes that a rewrite reads while it blocks
 	// the shard's flush.
@@ -46,13 +46,13 @@ type Tuning struct {
 // GetDefaultTuning returns the production values.
 func GetDefaultTuning() Tuning {
 	return Tuning{
-		Level0Depth:      8,
+		Level0Depth:      12,
 		BaseLevelFactor:  32,
 		TableSize:        8 << 20,
-		BlockSize:        4 << 10,
+		BlockSize:        16 << 10,
 		Compression:      sstable.MinLZCompression,
-		ExpiredPercent:   15,
-		MinExpiredBytes:  1 << 20,
+		ExpiredPercent:   20,
+		MinExpiredBytes:  2 << 20,
 		RewriteChunkSize: 16 << 20,
 		MinMissCount:     256,
 	}
@@ -87,7 +87,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	}
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      e.tuning.BlockSize,
-		IndexBlockSize: 8 * e.tuning.BlockSize,
+		IndexBlockSize: 2 * e.tuning.BlockSize,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return e.tuning.Compression },
 	}
