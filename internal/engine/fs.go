@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -223,6 +224,10 @@ type tableFile struct {
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
+	// A table that takes one write, such as a lone state key, needs no full buffer.
+	if len(f.buffer) > 0 {
+		f.buffer = slices.Grow(f.buffer, writebackSize-len(f.buffer))
+	}
 	for remainder := data; len(remainder) > 0; {
 		size := min(len(remainder), writebackSize-len(f.buffer))
 		f.buffer, remainder = append(f.buffer, remainder[:size]...), remainder[size:]

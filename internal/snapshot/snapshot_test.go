@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -48,13 +49,17 @@ func makeTable() *memtable.Table {
 }
 
 func openEngine(t *testing.T) *engine.Engine {
-	tables, err := engine.Open(engine.Options{FS: simdisk.New(1).Mount(), Directory: "tables", Create: true})
+	return openEngineAt(t, simdisk.New(1).Mount(), "tables")
+}
+
+func openEngineAt(t testing.TB, fs disk.FS, directory string) *engine.Engine {
+	tables, err := engine.Open(engine.Options{FS: fs, Directory: directory, Create: true})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, tables.Close()) })
 	return tables
 }
 
-func openView(t *testing.T, tables *engine.Engine, memtables ...*memtable.Table) *engine.View {
+func openView(t testing.TB, tables *engine.Engine, memtables ...*memtable.Table) *engine.View {
 	view, err := tables.NewView(testSpan.Start, testSpan.End, memtables...)
 	require.NoError(t, err)
 	return view
@@ -175,5 +180,37 @@ func FuzzRead(f *testing.F) {
 		})
 		require.LessOrEqual(t, size, len(records))
 		require.True(t, err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, disk.ErrNewerFormat))
+	})
+}
+
+// BenchmarkTransfer measures each side's throughput on the real disk, with records of 140 bytes.
+func BenchmarkTransfer(b *testing.B) {
+	const count, size = 500_000, 110
+	table, random := memtable.New(), rand.NewChaCha8([32]byte{})
+	for number, value := 0, make([]byte, size); number < count; number++ {
+		_, _ = random.Read(value)
+		key := fmt.Appendf(bytes.Clone(testSpan.Start), "{acct:%08d}/balance", number)
+		table.Put(key, keyspace.AppendRecord(nil, keyspace.Record{Version: uint64(number + 1), Value: value}))
+	}
+	tables := openEngineAt(b, disk.NewOS(), b.TempDir())
+	require.NoError(b, tables.Flush(b.Context(), []engine.FlushRequest{{Span: testSpan, Table: table, State: makeState(1)}}))
+	var chunks chunkList
+	var streamSize int64
+	b.Run("write", func(b *testing.B) {
+		for view := openView(b, tables); b.Loop(); b.SetBytes(streamSize) {
+			chunks, streamSize = nil, 0
+			require.NoError(b, Write(b.Context(), makeState(1), view, nil, func(chunk *nodev1.SnapshotChunk) error {
+				chunks, streamSize = append(chunks, chunk), streamSize+int64(len(chunk.Records))
+				return nil
+			}))
+		}
+	})
+	b.Run("install", func(b *testing.B) {
+		b.SetBytes(streamSize)
+		for b.Loop() {
+			installer := tables.NewInstaller(testSpan)
+			state, err := readStream(chunks, nil, installer.Add)
+			require.NoError(b, errors.Join(err, installer.Commit(b.Context(), state)))
+		}
 	})
 }
