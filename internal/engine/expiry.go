@@ -21,16 +21,23 @@ type rewriteProgress struct {
 }
 
 // reclaimExpired rewrites the next chunk of a shard if enough of it has
-// expired, and reports whether more chunks remain.
+// expired, and reports whether more chunks remain. On a full disk a quarter of
+// the usual share is enough.
 func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, err error) {
 	if err := e.acquireLock(e.ctx, shard.lock); err != nil {
 		return false, err
 	}
 	defer shard.unlock()
+	if shard.histogram == nil {
+		return false, nil
+	}
 	if shard.rewrite == nil {
-		expiredBytes := shard.histogram.expiredBytes
+		expiredBytes, percent := shard.histogram.expiredBytes, e.tuning.ExpiredPercent
+		if e.isShortOfSpace.Load() {
+			percent /= 4
+		}
 		storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
-		if err != nil || expiredBytes < max(e.tuning.MinExpiredBytes, storedBytes/100*e.tuning.ExpiredPercent) {
+		if err != nil || expiredBytes < max(e.tuning.MinExpiredBytes, storedBytes/100*percent) {
 			return false, err
 		}
 		shard.rewrite = &rewriteProgress{nextKey: shard.span.StateKey, expiredBytes: expiredBytes}

@@ -59,17 +59,28 @@ func TestExpiry_ReclaimsSpaceOnceWhenRecordsExpireAfterRestart(t *testing.T) {
 	}
 }
 
-func TestExpiry_RewritesNothingBelowThreshold(t *testing.T) {
+func TestExpiry_RewritesBelowThresholdOnlyWhenDiskIsFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		engine, _ := openTestEngine(t, simdisk.New(1))
+		device, span := simdisk.New(1), testSpans[0]
+		options := makeOptions(device, &callbackLog{})
+		options.Tuning.TableSize, options.Tuning.RewriteChunkSize = 8<<10, 8<<10
+		engine, err := Open(options)
+		require.NoError(t, err)
 		defer engine.Close()
-		span := testSpans[0]
-		records := makeRecords(span, 0, 2000, 0)
-		maps.Copy(records, makeRecords(span, 900, 100, 1000))
-		require.NoError(t, flushRecords(engine, span, records, shardModel{index: 1}))
+		records := makeRecords(span, 0, 20_000, 0)
+		for first := 0; first < 20_000; first += 20 {
+			maps.Copy(records, makeRecords(span, first, 3, 1000))
+		}
+		require.NoError(t, installModel(engine, span, shardModel{index: 1, records: records}))
 		require.NoError(t, flushRecords(engine, span, nil, shardModel{index: 2, shardTime: 60_000}))
 		synctest.Wait()
 		require.Zero(t, engine.GetStats().ExpiryBytes)
+
+		device.SetCapacity(device.GetUsedBytes() + device.GetUsedBytes()/(reserveDivisor+1))
+		next := shardModel{index: 3, shardTime: 60_000}
+		require.ErrorIs(t, flushRecords(engine, span, nil, next), ErrNoSpace)
+		time.Sleep(time.Minute)
+		require.NoError(t, flushRecords(engine, span, nil, next))
 	})
 }
 

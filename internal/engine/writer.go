@@ -107,7 +107,10 @@ func (w *tableWriter) finishTable() error {
 func (w *tableWriter) removeTables() {
 	_ = w.finishTable()
 	for _, path := range w.paths {
-		_ = w.engine.fs.Remove(path)
+		// After Close, the name may belong to the next engine in the directory.
+		if w.engine.ctx.Err() == nil {
+			_ = w.engine.fs.Remove(path)
+		}
 	}
 	w.paths = nil
 }
