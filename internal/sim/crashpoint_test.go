@@ -14,9 +14,9 @@ import (
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 )
 
-var strideFlag = flag.Int("sim.stride", 12, "test one in this many crash points, at an offset given by the seed; 1 tests all")
+var strideFlag = flag.Int("sim.stride", 16, "test one in this many crash points, at an offset given by the seed; 1 tests all")
 
-// crashPoint loses power on one node before one of its disk mutations.
+// crashPoint crashes one node before one of its disk mutations.
 type crashPoint struct {
 	*simulation
 	operationNumber int
@@ -47,7 +47,7 @@ func runAtEveryCrashPoint(t *testing.T, procedure func(c *crashPoint)) {
 	options.workload.GroupCount, options.workload.MaxValueSize = 1, 8<<10
 	options.workload.MeanInterval = 20 * time.Millisecond
 	t.Parallel()
-	for _, mode := range []simdisk.CrashMode{simdisk.PowerLoss, simdisk.TornPowerLoss} {
+	for _, mode := range []simdisk.CrashMode{simdisk.ProcessCrash, simdisk.PowerLoss, simdisk.TornPowerLoss} {
 		t.Run(mode.String(), func(t *testing.T) {
 			t.Parallel()
 			reachedCount := 0
@@ -85,7 +85,8 @@ func (s *simulation) runWorkloadFor(duration time.Duration) {
 }
 
 // verifyRecovery disarms the crash point, and requires that target has no
-// staged tables and keeps all data through a second power loss.
+// staged tables and keeps all data through a power loss. That also discards
+// any unsynced state that recovery trusted after a process crash.
 func (c *crashPoint) verifyRecovery(target *simNode) {
 	c.waitUntilHealthy()
 	target.setInterceptor(nil)
@@ -96,10 +97,10 @@ func (c *crashPoint) verifyRecovery(target *simNode) {
 		return nil
 	})
 	c.runWorkloadFor(50 * time.Millisecond)
-	c.crashNodes(c.mode, c.nodes...)
+	c.crashNodes(simdisk.PowerLoss, c.nodes...)
 }
 
-func TestBootstrap_SurvivesPowerLossAtEveryOperation(t *testing.T) {
+func TestBootstrap_SurvivesACrashAtEveryOperation(t *testing.T) {
 	runAtEveryCrashPoint(t, func(c *crashPoint) {
 		target := c.nodes[c.operationNumber%2]
 		c.armTarget(target)
@@ -114,7 +115,7 @@ func TestBootstrap_SurvivesPowerLossAtEveryOperation(t *testing.T) {
 	})
 }
 
-func TestRecovery_SurvivesPowerLossAtEveryOperation(t *testing.T) {
+func TestRecovery_SurvivesACrashAtEveryOperation(t *testing.T) {
 	runAtEveryCrashPoint(t, func(c *crashPoint) {
 		_, target := c.createLoadedCluster()
 		c.startWorkload()
@@ -127,7 +128,7 @@ func TestRecovery_SurvivesPowerLossAtEveryOperation(t *testing.T) {
 }
 
 // etcd #10219 saved the commit index before the snapshot.
-func TestSnapshotInstallation_SurvivesPowerLossAtEveryOperation(t *testing.T) {
+func TestSnapshotInstallation_SurvivesACrashAtEveryOperation(t *testing.T) {
 	runAtEveryCrashPoint(t, func(c *crashPoint) {
 		_, target := c.createLoadedCluster()
 		term := findReplica(target.requireStatus(), testedShard).Term
@@ -151,7 +152,7 @@ func TestSnapshotInstallation_SurvivesPowerLossAtEveryOperation(t *testing.T) {
 }
 
 // The controller erases the removed replica and creates a new one by snapshot.
-func TestReplicaRemoval_SurvivesPowerLossAtEveryOperation(t *testing.T) {
+func TestReplicaRemoval_SurvivesACrashAtEveryOperation(t *testing.T) {
 	runAtEveryCrashPoint(t, func(c *crashPoint) {
 		leader, target := c.createLoadedCluster()
 		c.armTarget(target)
@@ -160,7 +161,7 @@ func TestReplicaRemoval_SurvivesPowerLossAtEveryOperation(t *testing.T) {
 	})
 }
 
-func TestStoreErasure_SurvivesPowerLossAtEveryOperation(t *testing.T) {
+func TestStoreErasure_SurvivesACrashAtEveryOperation(t *testing.T) {
 	runAtEveryCrashPoint(t, func(c *crashPoint) {
 		_, target := c.createLoadedCluster()
 		storeID, backup := target.reserveDamage(), target.getDisk().Clone()

@@ -60,10 +60,16 @@ func (s *simulation) runFaultSchedule(random *rand.Rand) {
 	enabledFaults := random.Perm(len(faults))[:3+random.IntN(len(faults)-2)]
 	rollbackRound, rollbackTarget := 1+random.IntN(12), pickOne(random, s.nodes...)
 	backupRound := random.IntN(rollbackRound)
+	// Short faults in quick succession interrupt elections, and overwrite more entries.
+	timeUnit := pickOne(random, time.Second, time.Second, 150*time.Millisecond)
+	if random.IntN(4) == 0 {
+		// The entries of this replica are moved aside, and then meet the other faults.
+		pickOne(random, s.nodes...).heldShard.Store(int64(testedShard))
+	}
 	var backup *simdisk.Disk
 	defer runInBackground(s.ctx, s.writeExpiringRecords)()
 	for round, endTime := 0, time.Now().Add(faultDuration); time.Now().Before(endTime) && !s.t.Failed(); round++ {
-		time.Sleep(drawDuration(random, 1500*time.Millisecond))
+		time.Sleep(drawDuration(random, 3*timeUnit/2))
 		_ = s.checkHealth() // A success releases the monitor's reservations.
 		if round == backupRound {
 			backup = rollbackTarget.getDisk().Clone()
@@ -73,10 +79,10 @@ func (s *simulation) runFaultSchedule(random *rand.Rand) {
 		}
 		var injections sync.WaitGroup
 		for _, index := range random.Perm(len(enabledFaults))[:1+random.IntN(3)] {
-			current, delay := faults[enabledFaults[index]], drawDuration(random, time.Second)
+			current, delay := faults[enabledFaults[index]], drawDuration(random, timeUnit)
 			next := &injection{
 				simulation: s, random: rand.New(rand.NewPCG(random.Uint64(), 0)), target: pickOne(random, s.nodes...),
-				duration: 10*time.Millisecond + drawDuration(random, pickOne(random, 300*time.Millisecond, 2*time.Second, 4*time.Second)),
+				duration: 10*time.Millisecond + drawDuration(random, pickOne(random, timeUnit/3, 2*timeUnit, 4*timeUnit)),
 			}
 			injections.Go(func() {
 				time.Sleep(delay)
