@@ -29,7 +29,9 @@ type leadership struct {
 
 	// finishChange is not nil while a membership change is proposed.
 	finishChange func(error)
-	transfer     transfer
+	// changeEndCount is the appliedCount at which a majority has stored the change's commit.
+	changeEndCount uint64
+	transfer       transfer
 
 	// The values at the previous tick.
 	tickLastIndex, tickRound uint64
@@ -102,9 +104,10 @@ func (r *Replica) finishProposal(entry *raftpb.Entry) {
 		l.evaluator = kv.NewEvaluator(r.state)
 		r.caughtUp = true
 	case entry.GetType() != raftpb.EntryNormal:
-		finish := l.finishChange
-		l.finishChange = nil
-		finish(nil)
+		// A commit index is stored only with a later entry. Without one, a restarted
+		// replica would return to the old membership, and need a removed voter.
+		l.evaluator.OpenEntry(r.getTime())
+		l.changeEndCount = l.sealedCount + 1
 		r.broadcastHeartbeat()
 	default:
 		l.evaluator.RetireEntry(entry.Data)
@@ -112,6 +115,11 @@ func (r *Replica) finishProposal(entry *raftpb.Entry) {
 		l.appliedCount++
 		for l.proposed.getCount() > 0 && l.proposed.peek().entryNumber == number {
 			r.finishProposedTask(l.proposed.pop())
+		}
+		if l.appliedCount == l.changeEndCount {
+			finish := l.finishChange
+			l.finishChange = nil
+			finish(nil)
 		}
 	}
 }

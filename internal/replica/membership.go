@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -148,10 +149,30 @@ func hasMajority(members []member, predicate func(*member) bool) bool {
 
 func (r *Replica) hasLiveMajority() bool { return hasMajority(r.members, (*member).isLive) }
 
+// recordWitness notes that a node has written to this inactive replica as a voter.
+func (r *Replica) recordWitness(nodeID uint32, kind wire.MessageKind) {
+	if (kind == kindPreVote || IsFromLeader(kind)) && len(r.witnessNodeIDs) < maxGuestCount && !slices.Contains(r.witnessNodeIDs, nodeID) {
+		r.witnessNodeIDs = append(r.witnessNodeIDs, nodeID)
+	}
+}
+
 // HasMajorityOn reports whether the voters on this node and on the nodes that
-// satisfy a predicate are a majority.
+// satisfy a predicate are a majority. A voter that the local membership does not
+// know yet replaces a missing one, because only an active replica can learn of it.
 func (r *Replica) HasMajorityOn(predicate func(nodeID uint32) bool) bool {
-	return hasMajority(r.members, func(voter *member) bool { return voter.link == nil || predicate(voter.NodeId) })
+	spareCount := 0
+	for _, nodeID := range r.witnessNodeIDs {
+		if known := r.findMemberOnNode(nodeID); (known == nil || known.Learner) && predicate(nodeID) {
+			spareCount++
+		}
+	}
+	return hasMajority(r.members, func(voter *member) bool {
+		if voter.link == nil || predicate(voter.NodeId) {
+			return true
+		}
+		spareCount--
+		return spareCount >= 0
+	})
 }
 
 func buildConfState(membership *nodev1.Membership) *raftpb.ConfState {

@@ -44,6 +44,9 @@ func (l *libraryMessage) convertMessage(source *wire.Message) *raftpb.Message {
 
 // HandleMessage processes a message that arrived over link.
 func (r *Replica) HandleMessage(link Link, m *wire.Message) {
+	if !r.active {
+		r.recordWitness(link.GetNodeID(), m.Kind)
+	}
 	if !r.active || m.Term == 0 {
 		return
 	}

@@ -82,6 +82,8 @@ type Replica struct {
 	members    []member
 	// guests are recent senders that are not in the local membership.
 	guests []guest
+	// witnessNodeIDs have sent a voter's messages while this replica was inactive.
+	witnessNodeIDs []uint32
 	// preferredNodeID should lead the shard.
 	preferredNodeID uint32
 

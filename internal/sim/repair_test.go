@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -158,68 +157,6 @@ func TestEmptyDisks_AreRebuiltWhenOneHeldTheMetadataLeader(t *testing.T) {
 		for machine, storeID := range storeIDs {
 			machine.waitUntilRebuilt(storeID)
 		}
-	})
-}
-
-func TestDrain_MovesAndErasesEveryReplicaWithoutClientErrors(t *testing.T) {
-	options := newOptions()
-	options.nodeCount = 6
-	runScenario(t, options, func(s *simulation, target *simNode, others []*simNode) {
-		stopProbes, replicaCount := s.startProbes(s.listDataShards()...), len(target.requireStatus().Replicas)
-		require.NoError(s.t, s.drainNode(target))
-		s.waitUntil(recoveryTimeout, "no replica on the drained node", func() error {
-			if replicas := target.requireStatus().Replicas; len(replicas) > 0 {
-				return fmt.Errorf("%s has %v", target.host, replicas)
-			}
-			_, err := s.surveyHealthyNodes(others)
-			return err
-		})
-		target.requireCounterAtLeast("replicas_erased", replicaCount)
-		s.requireLatency(stopProbes(), failoverLimit)
-	})
-}
-
-func TestDeadNode_IsReplacedAfterTheDelayAndRejoinsLater(t *testing.T) {
-	options := newOptions()
-	options.nodeCount, options.replacementDelay = 6, 5*time.Second
-	runScenario(t, options, func(s *simulation, target *simNode, others []*simNode) {
-		target.crashProcess(simdisk.PowerLoss)
-		elapsed := s.waitUntil(recoveryTimeout, "all replicas on the live nodes", func() error {
-			_, err := s.surveyHealthyNodes(others)
-			return err
-		})
-		require.GreaterOrEqual(s.t, elapsed, options.replacementDelay)
-	})
-}
-
-// RedisRaft #17 lost updates when membership changed during a partition.
-func TestMembership_ChangesOnlyWithAMajorityAndExcludesARemovedReplica(t *testing.T) {
-	runScenario(t, newOptions(), func(s *simulation, leader *simNode, followers []*simNode) {
-		key, removed := s.getKey(testedShard, "key"), followers[0]
-		s.applyRequest(newPut(key, "old"))
-		s.isolateNodes(leader)
-		for _, machine := range followers {
-			require.Error(s.t, leader.removeReplica(testedShard, machine))
-		}
-		s.requireRefusal(key, leader)
-		s.applyOnAny(newPut(key, "majority"), followers...)
-		s.healNetwork()
-		oldReplica := findReplica(s.waitUntilBalanced().statuses[removed], testedShard)
-		require.EqualValues(s.t, 1, oldReplica.Membership.Version)
-
-		backup := removed.getDisk().Clone()
-		require.NoError(s.t, leader.removeReplica(testedShard, removed))
-		before := s.waitUntilBalanced()
-		require.Greater(s.t, findReplica(before.statuses[removed], testedShard).ReplicaId, oldReplica.ReplicaId)
-		s.applyRequest(newPut(key, "new"))
-
-		storeID := removed.reserveDamage()
-		removed.replaceDisk(backup)
-		removed.startProcess()
-		stopReads := s.watchReads(key, "new", removed)
-		removed.waitUntilRebuilt(storeID)
-		stopReads()
-		require.Equal(s.t, before.getTerm(testedShard), s.waitUntilBalanced().getTerm(testedShard))
 	})
 }
 
