@@ -65,8 +65,8 @@ func TestInit_NeverBootstrapsWipedMajority(t *testing.T) {
 
 func TestInit_RefusesInvalidNodesAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, GetNodeArguments: func(id uint32) []string {
-		if id == 3 {
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, GetNodeArguments: func(node devcluster.Node) []string {
+		if node.ID == 3 {
 			return []string{"--cluster-name", "other"}
 		}
 		return nil

@@ -102,6 +102,9 @@ func (c *Config) fillDefaults() error {
 
 func (c *Config) fillAdvertisedAddress(advertised *string, listenAddress string) error {
 	if *advertised != "" {
+		if host, port, err := net.SplitHostPort(*advertised); err != nil || host == "" || port == "" {
+			return fmt.Errorf("advertised address %q is not HOST:PORT", *advertised)
+		}
 		return nil
 	}
 	host, port, err := net.SplitHostPort(listenAddress)

@@ -48,7 +48,7 @@ type Options struct {
 	// ServerArguments go to every node, and override the generated arguments.
 	ServerArguments []string
 	// GetNodeArguments, if set, returns further arguments for one node.
-	GetNodeArguments func(id uint32) []string
+	GetNodeArguments func(Node) []string
 	// Logger, if set, reports nodes that exit by themselves.
 	Logger *slog.Logger
 }

@@ -44,7 +44,7 @@ func (c *Cluster) describeNode(id uint32) Node {
 	}
 	node.Command = append(node.Command, c.options.ServerArguments...)
 	if c.options.GetNodeArguments != nil {
-		node.Command = append(node.Command, c.options.GetNodeArguments(id)...)
+		node.Command = append(node.Command, c.options.GetNodeArguments(node)...)
 	}
 	return node
 }

@@ -82,6 +82,7 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.HTTPListenAddress, "http-address", "127.0.0.1:7402", "listen address for HTTP")
 	flags.StringVar(&config.Node.PeerListenAddress, "peer-address", "127.0.0.1:7403", "listen address for Raft traffic")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "host under which others reach this node (default: the host of each listen address)")
+	flags.StringVar(&config.Node.PeerAddress, "advertise-peer-address", "", "HOST:PORT under which other nodes reach --peer-address, behind a proxy or port mapping")
 	settings.AddTLSFlags(flags, &o.tlsFiles)
 	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listening beyond loopback without TLS, so that anyone who can connect is an administrator")
 

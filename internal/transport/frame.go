@@ -94,6 +94,13 @@ func readHello(reader io.Reader) (hello, error) {
 	return h, nil
 }
 
+// ReadSenderID reads the hello that starts a connection, and returns its
+// sender's node ID. A fault-injecting proxy identifies a link with it.
+func ReadSenderID(reader io.Reader) (uint32, error) {
+	h, err := readHello(reader)
+	return uint32(h.fromNodeID), err
+}
+
 type frameHeader struct {
 	flags     Flags
 	wallTime  int64

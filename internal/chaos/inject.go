@@ -1,0 +1,161 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/devcluster"
+)
+
+const (
+	// rejoinTimeout is the promised time from a restart until the node is ready.
+	rejoinTimeout = 30 * time.Second
+	// isolationDuration is how long a restarted node cannot catch up, which
+	// gives the probes time to read from it.
+	isolationDuration = 300 * time.Millisecond
+	// sightingDelay exceeds the 500 ms within which peers persist a node's log position.
+	sightingDelay = time.Second
+	copySuffix    = ".copy"
+)
+
+// injector applies faults to a local cluster.
+type injector struct {
+	*observer
+	cluster *devcluster.Cluster
+	network *Network
+}
+
+// runFault injects fault, ends it, and waits until the cluster has recovered.
+func (i *injector) runFault(ctx context.Context, fault Fault) error {
+	var err error
+	switch fault.Kind {
+	case KindPartition, KindOneWay:
+		err = i.holdFault(ctx, fault)
+	case KindPause:
+		err = errors.Join(applyToNodes(fault, i.cluster.Pause), i.holdFault(ctx, fault), applyToNodes(fault, i.cluster.Resume))
+	case KindWipe, KindRollBack:
+		err = i.replaceDisks(ctx, fault)
+	default:
+		err = i.stopAndRejoin(ctx, fault)
+	}
+	i.network.BlockLinks(nil)
+	if err != nil {
+		return err
+	}
+	return i.waitForRecovery(ctx)
+}
+
+func applyToNodes(fault Fault, action func(nodeID uint32) error) error {
+	return cluster.RunAll(len(fault.NodeIDs), func(index int) error { return action(fault.NodeIDs[index]) })
+}
+
+func (i *injector) holdFault(ctx context.Context, fault Fault) error {
+	i.network.BlockLinks(fault.BlockedLinks)
+	if fault.Kind == KindKillMajority {
+		defer i.beginOutage()()
+	}
+	return cluster.Sleep(ctx, fault.Duration)
+}
+
+func (i *injector) stopAndRejoin(ctx context.Context, fault Fault) error {
+	stopNode := i.cluster.Kill
+	if fault.Kind == KindTerminate {
+		stopNode = i.cluster.Terminate
+	}
+	if err := errors.Join(applyToNodes(fault, stopNode), i.holdFault(ctx, fault)); err != nil {
+		return err
+	}
+	return i.rejoinNodes(ctx, fault)
+}
+
+// rejoinNodes restarts stopped nodes whose disks are intact.
+func (i *injector) rejoinNodes(ctx context.Context, fault Fault) error {
+	startTime := time.Now()
+	if err := i.restartIsolated(ctx, fault); err != nil {
+		return err
+	}
+	return applyToNodes(fault, func(nodeID uint32) error {
+		return i.waitUntil(ctx, checkRejoin, rejoinTimeout-time.Since(startTime), func(ctx context.Context) error {
+			return i.cluster.CheckReadiness(ctx, nodeID)
+		})
+	})
+}
+
+func (i *injector) restartIsolated(ctx context.Context, fault Fault) error {
+	var allIDs []uint32
+	for _, node := range i.cluster.GetNodes() {
+		allIDs = append(allIDs, node.ID)
+	}
+	i.network.BlockLinks(slices.Concat(fault.BlockedLinks, ListLinks(fault.NodeIDs, allIDs)))
+	defer i.network.BlockLinks(nil)
+	return applyToNodes(fault, func(nodeID uint32) error {
+		i.probes.recordRestart(nodeID)
+		if err := i.cluster.Restart(nodeID); err != nil {
+			return err
+		}
+		return cluster.Sleep(ctx, isolationDuration)
+	})
+}
+
+// replaceDisks restarts nodes on empty or older data directories, and waits
+// until each has a new store.
+func (i *injector) replaceDisks(ctx context.Context, fault Fault) error {
+	if fault.Kind == KindRollBack {
+		if err := i.copyDisks(ctx, fault); err != nil {
+			return err
+		}
+	}
+	storeIDs := make([]uint64, len(i.cluster.GetNodes())+1)
+	err := applyToNodes(fault, func(nodeID uint32) error {
+		status, err := i.cluster.GetNodeStatus(ctx, nodeID)
+		storeIDs[nodeID] = status.GetNode().GetStoreId()
+		directory := i.getDataDirectory(nodeID)
+		if err = errors.Join(err, i.cluster.Kill(nodeID), os.RemoveAll(directory)); err != nil || fault.Kind == KindWipe {
+			return err
+		}
+		return os.Rename(directory+copySuffix, directory)
+	})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(i.holdFault(ctx, fault), i.restartIsolated(ctx, fault)); err != nil {
+		return err
+	}
+	return applyToNodes(fault, func(nodeID uint32) error {
+		return i.waitUntil(ctx, checkRepair, i.recoveryTimeout, func(ctx context.Context) error {
+			status, err := i.cluster.GetNodeStatus(ctx, nodeID)
+			if err == nil && (!status.Ready || status.Node.StoreId == storeIDs[nodeID]) {
+				return fmt.Errorf("node %d is %v with ready=%t and store %d, expected ready with a store other than %d",
+					nodeID, status.State, status.Ready, status.Node.StoreId, storeIDs[nodeID])
+			}
+			return err
+		})
+	})
+}
+
+// copyDisks copies the nodes' data directories, and lets the nodes advance beyond the copies.
+func (i *injector) copyDisks(ctx context.Context, fault Fault) error {
+	err := applyToNodes(fault, func(nodeID uint32) error {
+		directory := i.getDataDirectory(nodeID)
+		if err := i.cluster.Kill(nodeID); err != nil {
+			return err
+		}
+		return os.CopyFS(directory+copySuffix, os.DirFS(directory))
+	})
+	if err != nil {
+		return err
+	}
+	if err := i.rejoinNodes(ctx, fault); err != nil {
+		return err
+	}
+	return cluster.Sleep(ctx, sightingDelay)
+}
+
+func (i *injector) getDataDirectory(nodeID uint32) string {
+	return i.cluster.GetNodes()[nodeID-1].DataDirectory
+}
