@@ -34,6 +34,8 @@ type Task struct {
 	Sink  Sink
 	// Size is the bytes that the node's admission control counted.
 	Size int
+	// Trace is nil unless the task is sampled for the latency metrics.
+	Trace *Trace
 
 	// response waits for entryNumber to be applied, or for a confirmation.
 	response    *onelogv1.Response
@@ -78,6 +80,7 @@ func (r *Replica) startTask(task *Task) {
 	case consistency == onelogv1.Consistency_CONSISTENCY_STALE && r.IsServing():
 		r.runLocalRead(task)
 	case consistency == onelogv1.Consistency_CONSISTENCY_FOLLOWER && r.IsServing() && r.leader == nil && r.leaderID != 0:
+		task.Trace.enterStage(StageReadConfirmation)
 		r.awaitReadIndex(task)
 	case r.leader == nil && r.role != raft.StateCandidate:
 		r.redirectTask(task, 0)
@@ -147,6 +150,7 @@ func (r *Replica) evaluateTask(task *Task) {
 		return
 	}
 	task.entryNumber = l.sealedCount
+	task.Trace.enterStage(StageCommit)
 	l.proposed.push(task)
 	if l.evaluator.GetEntrySize() >= maxEntryBytes {
 		r.proposeEntry()
@@ -168,6 +172,7 @@ func (r *Replica) fetchRecords(task *Task) {
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "the shard flushes faster than its records can be read"))
 		return
 	}
+	task.Trace.enterStage(StageEngineRead)
 	r.host.FetchRecords(r, task)
 }
 
@@ -181,6 +186,7 @@ func (r *Replica) runLocalRead(task *Task) {
 	}
 	if task.Request.Scan != nil {
 		task.viewTime, task.scanTime = r.state.GetShardTime(), cmp.Or(task.scanTime, now)
+		task.Trace.enterStage(StageEngineRead)
 		r.host.ScanRecords(r, task)
 		return
 	}
@@ -199,6 +205,7 @@ func (r *Replica) continueRead(task *Task, status kv.ReadStatus) {
 	case !stillLeads:
 		r.redirectTask(task, 0)
 	case status == kv.ReadDone:
+		task.Trace.enterStage(StageReadConfirmation)
 		r.awaitConfirmation(confirmation{task: task})
 	case r.mustWait():
 		r.waiting = append(r.waiting, task)
@@ -209,6 +216,7 @@ func (r *Replica) continueRead(task *Task, status kv.ReadStatus) {
 
 // ResumeTask continues a task after Host.FetchRecords or Host.ScanRecords.
 func (r *Replica) ResumeTask(task *Task, err error) {
+	task.Trace.enterStage(StageQueue)
 	switch {
 	case err != nil:
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("read shard %d: %v", r.shard, err)))
