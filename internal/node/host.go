@@ -105,6 +105,9 @@ func (w *worker) LoadEntries(r *replica.Replica, low, high uint64) {
 }
 
 func (w *worker) Reply(task *replica.Task, response *onelogv1.Response) {
+	if task.Trace != nil {
+		w.store.node.metrics.observeTrace(task, response)
+	}
 	w.replies = append(w.replies, reply{task, response})
 }
 

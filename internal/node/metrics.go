@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // metrics are the counters that outlive a store.
@@ -14,26 +15,34 @@ type metrics struct {
 	snapshotSentCount, snapshotInstalledCount  atomic.Uint64
 	snapshotSentBytes, snapshotReceivedBytes   atomic.Uint64
 
-	syncDuration prometheus.Histogram
+	syncDuration, syncBatchSize prometheus.Histogram
+	writeLatency, readLatency   requestLatency
 }
 
 func newMetrics(n *Node) (*metrics, error) {
-	m := &metrics{syncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name: "onelog_log_sync_duration_seconds", Help: "Duration of one write and sync of the log.",
-		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 14),
-	})}
+	factory := promauto.With(n.config.Registry)
+	m := &metrics{
+		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "onelog_log_sync_duration_seconds", Help: "Duration of one write and sync of the log.", Buckets: getLatencyBuckets(),
+		}),
+		syncBatchSize: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "onelog_log_sync_batch_bytes", Help: "Payload of one sync of the log.", Buckets: prometheus.ExponentialBuckets(256, 2, 16),
+		}),
+	}
+	m.writeLatency, m.readLatency = newRequestLatencies(factory)
 	if n.config.Registry == nil {
 		return m, nil
 	}
-	return m, n.config.Registry.Register(m.syncDuration)
+	return m, n.config.Registry.Register(statusCollector{n})
 }
 
-func (m *metrics) observeSync(duration time.Duration, _ int) {
+func (m *metrics) observeSync(duration time.Duration, payloadBytes int) {
 	m.syncDuration.Observe(duration.Seconds())
+	m.syncBatchSize.Observe(float64(payloadBytes))
 }
 
 func (m *metrics) collectCounters() map[string]uint64 {
-	return map[string]uint64{
+	counters := map[string]uint64{
 		"elections":               m.electionCount.Load(),
 		"leadership_transfers":    m.transferCount.Load(),
 		"refused_requests":        m.refusedCount.Load(),
@@ -44,4 +53,8 @@ func (m *metrics) collectCounters() map[string]uint64 {
 		"snapshot_sent_bytes":     m.snapshotSentBytes.Load(),
 		"snapshot_received_bytes": m.snapshotReceivedBytes.Load(),
 	}
+	addLatencyCounters(counters, WriteLatencyPrefix, m.writeLatency.total)
+	addLatencyCounters(counters, ReadLatencyPrefix, m.readLatency.total)
+	addLatencyCounters(counters, SyncLatencyPrefix, m.syncDuration)
+	return counters
 }

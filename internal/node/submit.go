@@ -52,6 +52,7 @@ func (n *Node) Submit(calls []Call) {
 		}
 		workerMask |= 1 << s.getWorkerIndex(call.Shard)
 	}
+	startTraces(tasks)
 	for index, w := range s.workers {
 		if workerMask&(1<<index) == 0 {
 			continue

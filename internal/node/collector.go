@@ -1,0 +1,116 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// collectTimeout bounds a scrape's wait for the workers.
+const collectTimeout = 2 * time.Second
+
+// writeCauses maps the NodeStatus counters of written bytes to their label.
+var writeCauses = map[string]string{
+	"log_payload_bytes": "log_payload", "log_padding_bytes": "log_padding", "log_overhead_bytes": "log_overhead", "log_moved_bytes": "log_moved",
+	"flush_bytes": "flush", "compaction_bytes": "compaction", "expiry_bytes": "expiry", "snapshot_table_bytes": "snapshot", "engine_wal_bytes": "engine_wal",
+}
+
+// statusCollector exports NodeStatus, which it computes once per scrape.
+type statusCollector struct{ node *Node }
+
+// Describe sends nothing, because the set of counters depends on the node's state.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
+	defer cancel()
+	sink := metricSink(output)
+	status, err := c.node.getStatus(ctx, true)
+	if err != nil {
+		// The store is closing, or a worker does not respond.
+		sink.sendReadiness(false)
+		return
+	}
+	sink.sendReadiness(status.Ready)
+	sink.sendNodeGauges(status, &c.node.config)
+	sink.sendReplicaGauges(status)
+	sink.sendCounters(status.Counters)
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (s metricSink) sendMetric(valueType prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("onelog_"+name, help, nil, labels), valueType, float64(value))
+}
+
+func (s metricSink) sendGauge(name, help string, value uint64) {
+	s.sendMetric(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (s metricSink) sendReadiness(isReady bool) {
+	s.sendGauge("node_ready", "1 if the node has joined and all its replicas have caught up.", countIf(isReady))
+}
+
+func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
+	for state, name := range nodev1.NodeStatus_State_name {
+		s.sendMetric(prometheus.GaugeValue, "node_state", "1 for the node's state.", countIf(int32(status.State) == state),
+			prometheus.Labels{"state": strings.ToLower(strings.TrimPrefix(name, "STATE_"))})
+	}
+	s.sendGauge("node_id", "The node's ID, or 0 before it has joined.", uint64(status.Node.Id))
+	s.sendGauge("node_problem", "1 if the node is damaged, cannot write, or has no majority of clocks.", countIf(status.Problem != ""))
+	s.sendGauge("topology_version", "Version of the node's copy of the topology.", status.TopologyVersion)
+	s.sendGauge("log_size_bytes", "Size of the log.", status.LogBytes)
+	s.sendGauge("log_retention_budget_bytes", "Configured bound of the log's size.", uint64(config.LogRetentionBudget))
+	s.sendGauge("log_replay_bytes", "Log bytes that a restart would read.", status.ReplayBytes)
+	s.sendGauge("log_replay_budget_bytes", "Configured bound of the replay bytes.", uint64(config.LogReplayBudget))
+	s.sendGauge("table_size_bytes", "Size of the engine's tables.", status.TableBytes)
+	s.sendGauge("memtable_size_bytes", "Memory of all memtables.", status.MemtableBytes)
+	s.sendGauge("memtable_budget_bytes", "Configured bound of the memtables.", uint64(config.MemtableBudget))
+	s.sendGauge("memory_budget_bytes", "Configured bound of the process's memory.", uint64(config.MemoryBudget))
+	s.sendGauge("pinning_shards", "Shards whose unflushed entries are older than the replay budget.", uint64(len(status.PinningShardIds)))
+}
+
+func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
+	var leaderCount, leaderlessCount, throttledCount, catchingUpCount, replayedCount, maxLag uint64
+	for _, replica := range status.Replicas {
+		leaderCount += countIf(replica.IsLeader)
+		leaderlessCount += countIf(replica.LeaderNodeId == 0)
+		throttledCount += countIf(replica.Throttled)
+		catchingUpCount += countIf(!replica.CaughtUp)
+		replayedCount += replica.ReplayedEntryCount
+		for index, member := range replica.Membership.GetMembers() {
+			if !member.Learner && index < len(replica.MatchIndexes) {
+				maxLag = max(maxLag, replica.LastIndex-min(replica.LastIndex, replica.MatchIndexes[index]))
+			}
+		}
+	}
+	s.sendGauge("replicas", "Replicas on this node.", uint64(len(status.Replicas)))
+	s.sendGauge("leaders", "Shards that this node leads.", leaderCount)
+	s.sendGauge("leaderless_shards", "Shards whose replica on this node knows no leader.", leaderlessCount)
+	s.sendGauge("throttled_shards", "Shards whose replica on this node refuses entries until it has flushed.", throttledCount)
+	s.sendGauge("catching_up_replicas", "Replicas that have not caught up since they started.", catchingUpCount)
+	s.sendGauge("replayed_entries", "Log entries that the last recovery replayed.", replayedCount)
+	s.sendGauge("max_lag_entries", "Entries that the slowest voter lacks, among the shards that this node leads.", maxLag)
+}
+
+func (s metricSink) sendCounters(counters map[string]uint64) {
+	for name, value := range counters {
+		if cause, found := writeCauses[name]; found {
+			s.sendMetric(prometheus.CounterValue, "device_written_bytes_total", "Bytes written to the disk, by cause.", value, prometheus.Labels{"cause": cause})
+		} else if !isLatencyCounter(name) {
+			s.sendMetric(prometheus.CounterValue, name+"_total", "Total "+strings.ReplaceAll(name, "_", " ")+".", value, nil)
+		}
+	}
+}
+
+func countIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
