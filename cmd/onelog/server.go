@@ -5,11 +5,13 @@ import (
 
 	"github.com/dorellpay/onelog/internal/daemon"
 	"github.com/dorellpay/onelog/internal/servercmd"
+	"github.com/dorellpay/onelog/internal/statuspage"
 )
 
 func init() { rootCommand.AddCommand(servercmd.NewCommand(prepareServer)) }
 
 func prepareServer(config *daemon.Config) error {
 	config.Node.Logger.Info("starting", "version", getVersion().Version, "pid", os.Getpid(), "data_dir", config.Node.DataDirectory)
+	config.NewAdministrativeHandlers = statuspage.NewHandlers
 	return nil
 }
