@@ -98,13 +98,17 @@ func (c *Cluster) prepareDirectory() error {
 	if c.shape, err = resolveShape(c.options); err != nil {
 		return err
 	}
+	// The ports are checked only once: a concurrent fork inherits the listener
+	// of a check, and keeps its port in use until it calls exec.
+	if c.shape.BasePort != 0 {
+		if err := checkPorts(c.shape.BasePort, c.shape.NodeCount); err != nil {
+			return err
+		}
+	}
 	if c.options.BasePort == 0 {
 		if c.shape.BasePort, c.reservation, err = reservePorts(c.shape); err != nil {
 			return err
 		}
-	}
-	if err := checkPorts(c.shape.BasePort, c.shape.NodeCount); err != nil {
-		return err
 	}
 	if err := os.MkdirAll(c.options.DataDirectory, 0o755); err != nil {
 		return err

@@ -1,0 +1,104 @@
+// Package process_test checks the promises on real node processes, with one
+// scripted fault per test.
+package process_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/chaos"
+	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	nodeCount = 5
+	// waitTimeout bounds waits that are expected to end much sooner.
+	waitTimeout = time.Minute
+
+	linearizable = onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
+	follower     = onelogv1.Consistency_CONSISTENCY_FOLLOWER
+	stale        = onelogv1.Consistency_CONSISTENCY_STALE
+)
+
+var allNodeIDs = []uint32{1, 2, 3, 4, 5}
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+// testCluster has five nodes, each with a replica of every shard.
+type testCluster struct {
+	*clustertest.Cluster
+	network *chaos.Network
+	t       *testing.T
+}
+
+func startCluster(t *testing.T, shardCount int, serverArguments ...string) *testCluster {
+	t.Helper()
+	network, err := chaos.NewNetwork(nodeCount)
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	options := devcluster.Options{NodeCount: nodeCount, ShardCount: shardCount, ServerArguments: serverArguments, GetNodeArguments: network.StartProxy}
+	return &testCluster{clustertest.Start(t, options), network, t}
+}
+
+func (c *testCluster) applyToNodes(action func(nodeID uint32) error, nodeIDs ...uint32) {
+	c.t.Helper()
+	for _, nodeID := range nodeIDs {
+		require.NoError(c.t, action(nodeID))
+	}
+}
+
+func (c *testCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "timeout: %s", description)
+	}
+}
+
+// waitForStatus returns the node's first status that satisfies condition.
+func (c *testCluster) waitForStatus(nodeID uint32, condition func(*nodev1.NodeStatus) bool) (status *nodev1.NodeStatus) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint("the expected status of node ", nodeID), func() bool {
+		var err error
+		status, err = c.GetNodeStatus(c.t.Context(), nodeID)
+		return err == nil && condition(status)
+	})
+	return status
+}
+
+func isActive(status *nodev1.NodeStatus) bool { return status.State == nodev1.NodeStatus_STATE_ACTIVE }
+
+// restartIsolated restarts a node that then reaches no peer until the network is healed.
+func (c *testCluster) restartIsolated(nodeID uint32) *nodev1.NodeStatus {
+	c.t.Helper()
+	c.network.BlockLinks(chaos.ListLinks([]uint32{nodeID}, allNodeIDs))
+	c.applyToNodes(c.Restart, nodeID)
+	return c.waitForStatus(nodeID, isActive)
+}
+
+// sendToNode sends requests to one node, which does not forward them.
+func (c *testCluster) sendToNode(nodeID uint32, timeout time.Duration, requests ...*onelogv1.Request) []*onelogv1.Response {
+	c.t.Helper()
+	connection, err := c.GetDialer().Dial(c.GetNodes()[nodeID-1].ClientAddress)
+	require.NoError(c.t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
+	defer cancel()
+	return chaos.SendToNode(ctx, connection, requests)
+}
+
+func newGet(key string, consistency onelogv1.Consistency) *onelogv1.Request {
+	return &onelogv1.Request{Consistency: consistency, Operations: []*onelogv1.Operation{{Type: request.Get, Key: []byte(key)}}}
+}
+
+func newScan(prefix string, consistency onelogv1.Consistency) *onelogv1.Request {
+	return &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte(prefix), Consistency: consistency}}
+}
