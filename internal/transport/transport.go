@@ -183,7 +183,10 @@ func (t *Transport) wakeDialer() {
 }
 
 func (t *Transport) runTicker() {
-	ticker := time.NewTicker(TickInterval)
+	// Ticks fall on multiples of the wall clock, so peers' heartbeats arrive while
+	// this process is awake for its own. That is most of an idle node's cost.
+	phase := time.Duration(t.config.Clock.GetUnixMilli()) * time.Millisecond % TickInterval
+	ticker := time.NewTicker(TickInterval - phase)
 	defer ticker.Stop()
 	for {
 		select {
@@ -194,7 +197,11 @@ func (t *Transport) runTicker() {
 				peer.dialIfRequired()
 			}
 		case <-ticker.C:
-			t.handleTick(t.tickCount.Add(1))
+			tick := t.tickCount.Add(1)
+			if tick == 1 {
+				ticker.Reset(TickInterval)
+			}
+			t.handleTick(tick)
 		}
 	}
 }
