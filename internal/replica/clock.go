@@ -20,7 +20,7 @@ func (r *Replica) getTime() uint64 {
 		offsets, voterCount := make([]int64, 0, 8), 0
 		for index := range r.members {
 			voter := &r.members[index]
-			if voter.Learner {
+			if voter.isLearner {
 				continue
 			}
 			voterCount++

@@ -68,7 +68,7 @@ func (r *Replica) scheduleCampaign() {
 	rank, ownPriority := 0, r.getPriority(r.id, r.nodeID)
 	for index := range r.members {
 		other := &r.members[index]
-		if !other.Learner && other.link != nil && other.isLive() && !other.link.IsSuspect() && r.getPriority(other.ReplicaId, other.NodeId) < ownPriority {
+		if !other.isLearner && other.link != nil && other.isLive() && !other.link.IsSuspect() && r.getPriority(other.id, other.nodeID) < ownPriority {
 			rank++
 		}
 	}
@@ -146,7 +146,8 @@ func (r *Replica) HandlePeerChange(link Link, up bool) {
 	case r.leader != nil && peer != nil:
 		// Messages may be lost, and the follower may have restarted.
 		peer.commitIndex, peer.stableTicks = 0, 0
-		r.raft.ReportUnreachable(peer.ReplicaId)
+		r.reportAcknowledgement(peer)
+		r.raft.ReportUnreachable(peer.id)
 		if up {
 			r.broadcastHeartbeat()
 		}

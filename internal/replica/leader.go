@@ -5,7 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/kv"
-	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -26,6 +26,9 @@ type leadership struct {
 	confirmations queue[confirmation]
 	round         uint64
 	needsRound    bool
+
+	// canCommit is set when the unreported acknowledgements complete a majority.
+	canCommit bool
 
 	// finishChange is not nil while a membership change is proposed.
 	finishChange func(error)
@@ -126,19 +129,8 @@ func (r *Replica) finishProposal(entry *raftpb.Entry) {
 
 func (r *Replica) broadcastHeartbeat() {
 	if r.leader != nil {
+		r.reportAllAcknowledgements()
 		r.stepLocal(raftpb.MsgBeat)
-	}
-}
-
-func (r *Replica) recordProgress(follower *member, m *wire.Message) {
-	switch {
-	case m.Kind == kindHeartbeatResponse:
-		follower.commitIndex, follower.throttled = m.Commit, m.Reject
-		r.sendEmptyAppends = true
-	case m.Reject:
-		r.sendEmptyAppends = true
-	case m.Index > follower.matchIndex:
-		follower.matchIndex, follower.advanced, follower.throttled = m.Index, true, false
 	}
 }
 
@@ -165,6 +157,7 @@ func (r *Replica) tickLeader() (busy bool) {
 	l.tickLastIndex, l.tickRound = r.log.lastIndex, l.round
 	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0
 	if overdue {
+		r.reportAllAcknowledgements()
 		r.raft.Tick()
 		r.refreshRole()
 	}
@@ -175,10 +168,10 @@ func (r *Replica) startSnapshot(to *member) {
 	switch {
 	case to.receivesSnapshot:
 	case to.snapshotDelay > 0 || !to.isLive():
-		r.raft.ReportSnapshot(to.ReplicaId, raft.SnapshotFailure)
+		r.raft.ReportSnapshot(to.id, raft.SnapshotFailure)
 	default:
 		to.receivesSnapshot = true
-		r.host.SendSnapshot(r, to.Member)
+		r.host.SendSnapshot(r, &nodev1.Member{ReplicaId: to.id, NodeId: to.nodeID, StoreId: to.storeID})
 	}
 }
 

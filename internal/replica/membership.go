@@ -27,7 +27,10 @@ var (
 
 // member is a replica of the shard.
 type member struct {
-	*nodev1.Member
+	// These copy the membership, so that a pass over the members stays in one array.
+	id, storeID uint64
+	nodeID      uint32
+	isLearner   bool
 	// link is nil for the local replica.
 	link Link
 	progress
@@ -38,6 +41,9 @@ type member struct {
 // progress is what the current leader knows about a member.
 type progress struct {
 	matchIndex uint64
+	// reportedIndex is the acknowledgement that the library has seen, and
+	// sentIndex the end of the last append that it sent.
+	reportedIndex, sentIndex uint64
 	// commitIndex is from the last heartbeat response. 0 asks for a heartbeat.
 	commitIndex    uint64
 	confirmedRound uint64
@@ -48,7 +54,7 @@ type progress struct {
 }
 
 // isLive reports whether the member's store is connected. The local one always is.
-func (m *member) isLive() bool { return m.link == nil || m.link.GetLiveStoreID() == m.StoreId }
+func (m *member) isLive() bool { return m.link == nil || m.link.GetLiveStoreID() == m.storeID }
 
 type guest struct {
 	replicaID uint64
@@ -63,7 +69,8 @@ func (r *Replica) setMembership(membership *nodev1.Membership) {
 		} else if descriptor.NodeId != r.nodeID {
 			members[index].link = r.host.GetLink(descriptor.NodeId)
 		}
-		members[index].Member = descriptor
+		m := &members[index]
+		m.id, m.storeID, m.nodeID, m.isLearner = descriptor.ReplicaId, descriptor.StoreId, descriptor.NodeId, descriptor.Learner
 	}
 	r.membership, r.members = membership, members
 	r.requireLinks()
@@ -82,7 +89,7 @@ func (r *Replica) GetMembership() *nodev1.Membership { return r.membership }
 
 func (r *Replica) findMember(replicaID uint64) *member {
 	for index := range r.members {
-		if r.members[index].ReplicaId == replicaID {
+		if r.members[index].id == replicaID {
 			return &r.members[index]
 		}
 	}
@@ -91,7 +98,7 @@ func (r *Replica) findMember(replicaID uint64) *member {
 
 func (r *Replica) findMemberOnNode(nodeID uint32) *member {
 	for index := range r.members {
-		if r.members[index].NodeId == nodeID {
+		if r.members[index].nodeID == nodeID {
 			return &r.members[index]
 		}
 	}
@@ -129,7 +136,7 @@ func (r *Replica) getLeaderNodeID() uint32 {
 
 func (r *Replica) isVoter() bool {
 	self := r.findMember(r.id)
-	return self != nil && !self.Learner
+	return self != nil && !self.isLearner
 }
 
 // hasMajority reports whether a majority of the voters satisfy a predicate.
@@ -137,7 +144,7 @@ func hasMajority(members []member, predicate func(*member) bool) bool {
 	balance := 0
 	for index := range members {
 		switch voter := &members[index]; {
-		case voter.Learner:
+		case voter.isLearner:
 		case predicate(voter):
 			balance++
 		default:
@@ -162,12 +169,12 @@ func (r *Replica) recordWitness(nodeID uint32, kind wire.MessageKind) {
 func (r *Replica) HasMajorityOn(predicate func(nodeID uint32) bool) bool {
 	spareCount := 0
 	for _, nodeID := range r.witnessNodeIDs {
-		if known := r.findMemberOnNode(nodeID); (known == nil || known.Learner) && predicate(nodeID) {
+		if known := r.findMemberOnNode(nodeID); (known == nil || known.isLearner) && predicate(nodeID) {
 			spareCount++
 		}
 	}
 	return hasMajority(r.members, func(voter *member) bool {
-		if voter.link == nil || predicate(voter.NodeId) {
+		if voter.link == nil || predicate(voter.nodeID) {
 			return true
 		}
 		spareCount--
@@ -254,6 +261,7 @@ func (r *Replica) applyMembershipChange(data []byte) error {
 	}
 	r.setMembership(membership)
 	if r.raft != nil {
+		r.reportAllAcknowledgements()
 		r.raft.ApplyConfChange(change)
 		r.refreshRole()
 	}

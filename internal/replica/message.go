@@ -60,9 +60,10 @@ func (r *Replica) HandleMessage(link Link, m *wire.Message) {
 		r.handleLeaderMessage(sender, m)
 	case kindAppendResponse, kindHeartbeatResponse:
 		if fromFollower {
-			r.recordProgress(sender, m)
+			r.handleFollowerResponse(sender, m)
+		} else {
+			r.stepMessage(sender, m, m.Term == r.term)
 		}
-		r.stepMessage(sender, m, m.Term == r.term)
 	case kindPreVote:
 		r.handlePreVote(sender, m)
 	case kindVote, kindVoteResponse, kindPreVoteResponse:
@@ -81,7 +82,7 @@ func (r *Replica) HandleMessage(link Link, m *wire.Message) {
 		}
 	case wire.KindReadIndex:
 		if sender != nil && r.isReadyLeader() {
-			r.awaitConfirmation(confirmation{follower: sender.ReplicaId, sequence: m.Index})
+			r.awaitConfirmation(confirmation{follower: sender.id, sequence: m.Index})
 		}
 	case wire.KindReadIndexResponse:
 		r.handleReadIndex(sender, m)
@@ -123,7 +124,7 @@ func (r *Replica) stepMessage(sender *member, m *wire.Message, steady bool) {
 	if steady && sender != nil {
 		// The response to such a message keeps only the From pointer, so the rest is reusable.
 		converted := r.scratch.incoming.convertMessage(m)
-		converted.From = &sender.ReplicaId
+		converted.From = &sender.id
 		_ = r.raft.Step(converted)
 		return
 	}
@@ -174,12 +175,11 @@ func (r *Replica) ReleaseResponse(m *raftpb.Message) {
 	if !r.active {
 		return
 	}
-	if self := r.findMember(r.id); acknowledges && self != nil {
-		self.matchIndex = m.GetIndex()
+	if acknowledges && r.leader != nil {
+		r.recordAcknowledgement(r.findMember(r.id), m.GetIndex())
+		return
 	}
 	r.needsReady = true
 	_ = r.raft.Step(m)
-	if !isAppendResponse {
-		r.refreshRole()
-	}
+	r.refreshRole()
 }

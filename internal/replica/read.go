@@ -35,8 +35,8 @@ func (r *Replica) startConfirmation() {
 	for index := range r.members {
 		if voter := &r.members[index]; voter.link == nil {
 			voter.confirmedRound = l.round
-		} else if !voter.Learner {
-			r.sendMessage(voter.link, wire.Message{Kind: wire.KindConfirm, To: voter.ReplicaId, Term: r.term, Index: l.round})
+		} else if !voter.isLearner {
+			r.sendMessage(voter.link, wire.Message{Kind: wire.KindConfirm, To: voter.id, Term: r.term, Index: l.round})
 		}
 	}
 	r.releaseConfirmed()

@@ -14,6 +14,7 @@ import (
 func (r *Replica) Process() {
 	for r.active {
 		if r.leader != nil {
+			r.reportMajority()
 			r.proposeEntry()
 			r.advanceTransfer()
 			r.startConfirmation()
@@ -25,6 +26,9 @@ func (r *Replica) Process() {
 		}
 		r.needsReady = false
 		r.handleReady()
+		if r.leader != nil {
+			r.reportWithheld()
+		}
 		if len(r.waiting) > 0 && !r.mustWait() {
 			r.restartWaiting()
 		}
@@ -66,6 +70,9 @@ func (r *Replica) handleReady() {
 			}
 		case raftpb.MsgApp:
 			if len(m.Entries) > 0 || sendEmptyAppends {
+				if to := r.findMember(m.GetTo()); to != nil {
+					to.sentIndex = m.GetIndex() + uint64(len(m.Entries))
+				}
 				r.sendLibraryMessage(m)
 			}
 		default:

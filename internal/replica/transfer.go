@@ -45,7 +45,7 @@ func (r *Replica) TransferLeadership(nodeID uint32) error {
 
 // canLead reports whether a follower is fit, and keeps up with the log.
 func (r *Replica) canLead(follower *member, recentIndex uint64) bool {
-	return follower.link != nil && !follower.Learner && !follower.throttled && follower.isLive() &&
+	return follower.link != nil && !follower.isLearner && !follower.throttled && follower.isLive() &&
 		follower.link.GetFlags()&transport.FlagUnfit == 0 && !follower.link.IsSuspect() &&
 		follower.matchIndex > 0 && follower.matchIndex+maxLagEntries >= recentIndex
 }
@@ -58,7 +58,8 @@ func (r *Replica) advanceTransfer() {
 	}
 	if target := r.findMemberOnNode(l.transfer.nodeID); target != nil && target.matchIndex == r.log.lastIndex {
 		l.transfer.started, l.transfer.ticks, r.needsReady = true, 0, true
-		r.raft.TransferLeader(target.ReplicaId)
+		r.reportAcknowledgement(target)
+		r.raft.TransferLeader(target.id)
 	}
 }
 
@@ -93,7 +94,7 @@ func (r *Replica) tickTransfer() (busy bool) {
 	}
 	// The shard ID spreads a node's transfers over a second.
 	if preferred.stableTicks >= preferredStableTicks+int(r.shard%preferredStableTicks) {
-		t.nodeID = preferred.NodeId
+		t.nodeID = preferred.nodeID
 	}
 	return true
 }
@@ -104,14 +105,14 @@ func (r *Replica) chooseSuccessor() uint32 {
 	for index := range r.members {
 		candidate := &r.members[index]
 		if r.canLead(candidate, r.hardState.Commit) &&
-			(best == nil || r.getPriority(candidate.ReplicaId, candidate.NodeId) < r.getPriority(best.ReplicaId, best.NodeId)) {
+			(best == nil || r.getPriority(candidate.id, candidate.nodeID) < r.getPriority(best.id, best.nodeID)) {
 			best = candidate
 		}
 	}
 	if best == nil {
 		return 0
 	}
-	return best.NodeId
+	return best.nodeID
 }
 
 // CanHandOver reports whether this replica leads and another one could.
