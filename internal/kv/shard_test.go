@@ -56,6 +56,8 @@ type testShard struct {
 
 func newTestShard(t require.TestingT) *testShard {
 	s := &testShard{t: t, now: 1000, engine: mapEngine{}, flushedState: &nodev1.AppliedState{}}
+	// Keys that end in an even byte pass the filter even if they are absent.
+	s.scratch.MayContain = func(key []byte) bool { return s.engine[string(key)] != nil || key[len(key)-1]%2 == 0 }
 	s.restart()
 	return s
 }

@@ -121,11 +121,16 @@ func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
 
 // Scratch is reusable memory for evaluation. The shards of one worker share it.
 type Scratch struct {
+	// MayContain, if not nil, returns false only for a key that the engine lacks now.
+	MayContain func(key []byte) bool
+
 	key, record, response []byte
 	// records is parallel to Task.lookups.
 	records []keyspace.Record
 	writes  []write
 }
+
+func (s *Scratch) mayContainKey() bool { return s.MayContain == nil || s.MayContain(s.key) }
 
 // resolveRecords fills scratch.records from the overlay, the memtables and the
 // task's fetched records, in that order. If any is missing, it marks it for
@@ -144,7 +149,7 @@ func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, scr
 			if proposed, found := overlay[string(scratch.key)]; found {
 				encoded = proposed.record
 			} else if encoded, found = s.findUnflushed(scratch.key); !found {
-				if encoded = task.lookups[index].record; task.lookups[index].status != lookupFetched {
+				if encoded = task.lookups[index].record; task.lookups[index].status != lookupFetched && scratch.mayContainKey() {
 					task.lookups[index].status = lookupRequested
 					complete = false
 				}

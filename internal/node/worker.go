@@ -158,6 +158,7 @@ func (w *worker) receiveFrame(received frame) {
 
 func (w *worker) run() {
 	defer close(w.stopped)
+	w.scratch.Evaluation.MayContain = w.store.engine.MayContain
 	w.applyTopology()
 	timer, idle := time.NewTimer(0), false
 	defer timer.Stop()

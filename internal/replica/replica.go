@@ -34,7 +34,7 @@ const (
 
 // Scratch is reusable memory. The replicas of one worker share it.
 type Scratch struct {
-	evaluation kv.Scratch
+	Evaluation kv.Scratch
 	outgoing   wire.Message
 	incoming   libraryMessage
 }

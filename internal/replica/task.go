@@ -145,7 +145,7 @@ func (r *Replica) evaluateTask(task *Task) {
 	l := r.leader
 	if task.Request.Scan != nil {
 		l.evaluator.OpenEntry(r.getTime())
-	} else if task.response = l.evaluator.EvaluateRequest(&task.Task, r.getTime(), &r.scratch.evaluation); task.response == nil {
+	} else if task.response = l.evaluator.EvaluateRequest(&task.Task, r.getTime(), &r.scratch.Evaluation); task.response == nil {
 		r.fetchRecords(task)
 		return
 	}
@@ -191,7 +191,7 @@ func (r *Replica) runLocalRead(task *Task) {
 		return
 	}
 	var status kv.ReadStatus
-	task.response, status = r.state.ReadRecords(&task.Task, now, &r.scratch.evaluation)
+	task.response, status = r.state.ReadRecords(&task.Task, now, &r.scratch.Evaluation)
 	r.continueRead(task, status)
 }
 
