@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -20,8 +21,9 @@ const (
 	DefaultMemoryBudget    = 4 << 30
 	DefaultLogSegmentSize  = 32 << 20
 	DefaultLogReplayBudget = 512 << 20
-	// DefaultLogRetentionBudget covers a follower's outage of 10 minutes at peak load.
-	DefaultLogRetentionBudget = 4 << 30
+	// DefaultLogRetentionBudget covers a follower's outage of 10 minutes at 27,800
+	// appends and 2,000 syncs per second.
+	DefaultLogRetentionBudget = 6 << 30
 	DefaultSnapshotRate       = 256 << 20
 
 	minimumSize    = 4 << 10
@@ -49,6 +51,13 @@ type Config struct {
 	LogSegmentSize, LogReplayBudget, LogRetentionBudget int64
 	SnapshotRate                                        int64
 	WorkerCount                                         int
+
+	// MaxCyclePause lets a busy worker pause between cycles, so that each cycle
+	// carries more. With 45 nodes on 32 cores, 4 ms raises saturation and lowers
+	// the p99 near it. It is off by default, because a node with cores of its own
+	// would only gain latency. Set it when nodes compete for cores. See
+	// journal/group-commit.md.
+	MaxCyclePause time.Duration
 
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.
 	// Only fault tests set it.
@@ -83,6 +92,9 @@ func (c *Config) resolveDefaults() error {
 	}
 	if c.WorkerCount < 1 || c.WorkerCount > maxWorkerCount {
 		return fmt.Errorf("workers is %d, expected 1 to %d", c.WorkerCount, maxWorkerCount)
+	}
+	if c.MaxCyclePause < 0 || c.MaxCyclePause > maxCyclePauseLimit {
+		return fmt.Errorf("max-cycle-pause is %v, expected 0 to %v", c.MaxCyclePause, maxCyclePauseLimit)
 	}
 	// Unflushed entries cannot leave the log, so retention covers them.
 	c.LogReplayBudget = min(c.LogReplayBudget, c.LogRetentionBudget)

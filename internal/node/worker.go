@@ -53,7 +53,7 @@ type worker struct {
 	queueLimit int
 	wake       chan struct{}
 	loadSlots  *semaphore.Weighted
-	// awaitsLog is set while responses are held.
+	// awaitsLog is set while responses or output wait for a sync.
 	awaitsLog atomic.Bool
 	// ready is set if every replica that this worker should host is serving.
 	ready         atomic.Bool
@@ -87,6 +87,7 @@ type worker struct {
 	replies        []reply
 	fetches        []readItem
 	flusher        flusher
+	pacer          pacer
 
 	// now is the monotonic time at the start of the cycle, in milliseconds.
 	now       int64
@@ -174,11 +175,18 @@ func (w *worker) run() {
 			return
 		}
 		w.now = w.store.transport.GetElapsedMilli()
+		w.pacer.beginInput()
 		w.handleInput()
 		if ticks {
 			idle = !w.handleTick()
 		}
-		w.produceOutput()
+		if !ticks && w.pacer.defersOutput(w) {
+			w.dispatchFetches()
+			w.deliverReplies()
+		} else {
+			w.produceOutput()
+			w.pacer.endCycle(w)
+		}
 		if idle && !w.hadInput && ticks {
 			timer.Reset(idleInterval)
 		} else if idle || ticks {
@@ -242,8 +250,10 @@ func (w *worker) handleFrame(received frame) {
 		hosted := w.shards[shard]
 		switch {
 		case hosted != nil && hosted.GetID() == m.To:
-			hosted.HandleMessage(source, m)
-			w.markDirty(hosted)
+			// Processing at once finds the replica's state still in the CPU cache.
+			if hosted.HandleMessage(source, m); hosted.HasOutput() {
+				w.processReplica(hosted)
+			}
 		case replica.IsFromLeader(m.Kind) && m.To > w.getHighestReplicaID(shard):
 			source.SendMessage(&wire.Message{Kind: wire.KindReplicaMissing, Shard: shard, From: m.To, To: m.From, Term: m.Term})
 		}
@@ -276,12 +286,16 @@ func (w *worker) markDirty(hosted *hostedReplica) {
 	}
 }
 
+func (w *worker) processReplica(hosted *hostedReplica) {
+	hosted.Process()
+	w.flusher.updateUsage(hosted)
+}
+
 // produceOutput processes the replicas that had input, and sends all that they produced.
 func (w *worker) produceOutput() {
 	for _, hosted := range w.dirty {
 		hosted.dirty = false
-		hosted.Process()
-		w.flusher.updateUsage(hosted)
+		w.processReplica(hosted)
 	}
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
@@ -300,8 +314,12 @@ func (w *worker) produceOutput() {
 
 // submitBatch hands the appends to the log, and returns a ticket that covers them.
 func (w *worker) submitBatch() uint64 {
-	w.awaitsLog.Store(len(w.held) > 0)
+	w.awaitsLog.Store(len(w.held) > 0 || !w.batch.IsEmpty() || w.pacer.isSyncing(w))
+	hasRecords := !w.batch.IsEmpty()
 	ticket := w.store.log.Submit(&w.batch)
+	if hasRecords {
+		w.pacer.recordSubmission(ticket, w.now)
+	}
 	for ; w.submittedCount < len(w.held); w.submittedCount++ {
 		w.held[w.submittedCount].ticket = ticket
 	}

@@ -94,6 +94,7 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var((*settings.Size)(&config.Node.LogRetentionBudget), "log-retention-budget", "log that is kept for lagging followers"+formatDefaultSize(node.DefaultLogRetentionBudget))
 	flags.Var((*settings.Size)(&config.Node.SnapshotRate), "snapshot-rate", "bytes per second for snapshots, in each direction"+formatDefaultSize(node.DefaultSnapshotRate))
 	flags.IntVar(&config.Node.WorkerCount, "workers", 0, "goroutines that run Raft groups (0: derived from --cpus)")
+	flags.DurationVar(&config.Node.MaxCyclePause, "max-cycle-pause", 0, "longest pause of a busy worker between batches; set about 4ms if nodes compete for cores")
 	flags.IntVar(&o.cpuCount, "cpus", 0, "cores to use (0: all)")
 	flags.DurationVar(&config.Cluster.ReplacementDelay, "replacement-delay", cluster.DefaultReplacementDelay, "downtime after which a node's replicas are rebuilt elsewhere")
 	flags.DurationVar(&config.Cluster.ScrubInterval, "scrub-interval", cluster.DefaultScrubInterval, "duration of one comparison of all replicas (negative: off)")
@@ -151,6 +152,8 @@ func (o *serverOptions) configureRuntime() {
 	if o.cpuCount > 0 {
 		runtime.GOMAXPROCS(o.cpuCount)
 	}
+	// Huge pages round up, so they get only part of the budget.
+	adviseHugePages(o.config.Node.MemoryBudget * 7 / 8)
 	debug.SetMemoryLimit(o.config.Node.MemoryBudget)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -1,0 +1,56 @@
+package node
+
+import "time"
+
+const (
+	// maxDeferralMs is the age of a sync at which output no longer waits for it.
+	// A leader with a slow disk then commits through its followers.
+	maxDeferralMs = 8
+	// minCyclePause is the resolution of the runtime's timers.
+	minCyclePause      = time.Millisecond
+	maxCyclePauseLimit = 20 * time.Millisecond
+	// pauseFactor is the length of a pause, in durations of the cycle before it.
+	pauseFactor = 2
+)
+
+// pacer decides when a worker's cycle ends.
+//
+// While the worker's last submission is being synced, a new one could not start
+// anyway. The worker keeps taking input, and holds its output until the sync
+// ends. Appends, acknowledgements and read confirmations then share one frame
+// per peer, with no timer, and an idle worker never waits.
+type pacer struct {
+	ticket     uint64
+	submitTime int64
+
+	// inputTime and busyDuration measure the current cycle, if pauses are on.
+	inputTime    time.Time
+	busyDuration time.Duration
+	// hasPaused is set from a pause until the next input has been taken.
+	hasPaused bool
+}
+
+func (p *pacer) beginInput() { p.inputTime = time.Now() }
+
+func (p *pacer) recordSubmission(ticket uint64, now int64) { p.ticket, p.submitTime = ticket, now }
+
+func (p *pacer) isSyncing(w *worker) bool { return p.ticket > w.store.log.GetDurableTicket() }
+
+// defersOutput reports whether the cycle goes on. A sync or a read job then wakes the worker.
+func (p *pacer) defersOutput(w *worker) bool {
+	p.busyDuration += time.Since(p.inputTime)
+	p.inputTime = time.Now()
+	// After a pause, the requests that need a read would otherwise wait for the next one.
+	awaitsReads := p.hasPaused && len(w.fetches) > 0
+	p.hasPaused = false
+	return awaitsReads || (p.isSyncing(w) && w.now < p.submitTime+maxDeferralMs)
+}
+
+// endCycle pauses in proportion to the cycle's duration, which includes the
+// time for which other processes had the core.
+func (p *pacer) endCycle(w *worker) {
+	pause := min(pauseFactor*(p.busyDuration+time.Since(p.inputTime)), w.store.config.MaxCyclePause)
+	if p.busyDuration, p.hasPaused = 0, pause >= minCyclePause; p.hasPaused {
+		time.Sleep(pause)
+	}
+}
