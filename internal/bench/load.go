@@ -59,6 +59,11 @@ func Run(ctx context.Context, config Config, target Target) (*Report, error) {
 	return report, context.Cause(ctx)
 }
 
+// reserveBallast makes garbage collections rare, whatever the key count. Each
+// one stops the generator until all its threads get a core, which would count as
+// the store's latency. The ballast is never touched, so it takes no memory.
+var reserveBallast = sync.OnceValue(func() []byte { return make([]byte, 512<<20) })
+
 // Prepare preloads the accounts. The caller must call Close.
 func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
 	p, err := newPlan(config)
@@ -68,6 +73,7 @@ func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
 	if len(target.Drivers) == 0 || target.Setup == nil || target.ShardCount == 0 {
 		return nil, errors.New("the target needs drivers, a setup driver and a shard count")
 	}
+	reserveBallast()
 	l := &Load{
 		plan: p, target: target, origin: time.Now(), cancelRequests: func() {},
 		dataset: dataset{firstKey: p.FirstKey, keyCount: p.KeyCount, runID: rand.Uint64()},
