@@ -137,7 +137,9 @@ func (c *connection) Write(data []byte) (int, error) {
 			return 0, newError("write", net.ErrClosed)
 		case hasExpired(p.writeDeadline):
 			return 0, newError("write", os.ErrDeadlineExceeded)
-		case p.isReset || p.isReceiverClosed && c.input.isDelivering():
+		// A peer's reset follows its data. If Write failed while Read still waited,
+		// gRPC would retry new streams in a loop, and simulated time would stop.
+		case p.isReset || p.isReceiverClosed && c.input.isDelivering() && !time.Now().Before(c.input.lastArrivalTime):
 			return 0, newError("write", syscall.ECONNRESET)
 		case p.queuedBytes < windowSize:
 			p.sendSegment(slices.Clone(data), c.port)
