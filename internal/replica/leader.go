@@ -81,6 +81,10 @@ func (r *Replica) endLeadership() {
 func (r *Replica) stepDown() {
 	r.stepLocal(raftpb.MsgCheckQuorum)
 	r.stepLocal(raftpb.MsgCheckQuorum)
+	if r.raft.BasicStatus().RaftState == raft.StateLeader {
+		// A sole voter passes every check, and yields only to a higher term.
+		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(r.id), Term: new(r.term + 1)})
+	}
 	r.refreshRole()
 }
 

@@ -64,6 +64,10 @@ func (r *Replica) handleReady() {
 			}
 		case raftpb.MsgStorageApply:
 			r.applyCommitted(m)
+		case raftpb.MsgVote:
+			// The other voters alone can elect a candidate. If it then lost its
+			// unsynced term, it could lead that term twice, with different entries.
+			r.host.HoldResponse(r, m)
 		case raftpb.MsgSnap:
 			if to := r.findMember(m.GetTo()); to != nil && r.leader != nil {
 				r.startSnapshot(to)

@@ -3,8 +3,8 @@
 //
 // Invariant: flushed index <= applied index <= commit index <= last index.
 // The Raft library is told that an append is stable at once. What makes
-// consensus safe is that every append response and vote response, the leader's
-// to itself included, is held until the log is durable.
+// consensus safe is that every vote request, vote response and append response,
+// the leader's to itself included, is held until the log is durable.
 package replica
 
 import (
