@@ -90,8 +90,8 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 	}
 	defer o.closeConnections()
 
-	faults, faultCounts := &injector{o, nodes, network}, map[Kind]int{}
-	err = o.waitForRecovery(ctx)
+	faults, faultCounts := &injector{o, nodes, network, map[uint32]uint64{}}, map[Kind]int{}
+	err = faults.checkRecovery(ctx, Fault{})
 	for fault := range schedule {
 		if err != nil || o.workload.GetElapsedTime() >= options.Duration {
 			break

@@ -28,6 +28,8 @@ type injector struct {
 	*observer
 	cluster *devcluster.Cluster
 	network *Network
+	// storeIDs holds the store of each node at the last recovery, by node ID.
+	storeIDs map[uint32]uint64
 }
 
 // runFault injects fault, ends it, and waits until the cluster has recovered.
@@ -47,7 +49,28 @@ func (i *injector) runFault(ctx context.Context, fault Fault) error {
 	if err != nil {
 		return err
 	}
-	return i.waitForRecovery(ctx)
+	return i.checkRecovery(ctx, fault)
+}
+
+// checkRecovery waits for a healthy cluster. A store that was replaced although
+// its disk was intact is a violation, because the repair may have hidden a bug.
+func (i *injector) checkRecovery(ctx context.Context, fault Fault) error {
+	if err := i.waitForRecovery(ctx); err != nil {
+		return err
+	}
+	statuses, err := i.cluster.GetStatuses(ctx)
+	for nodeID, status := range statuses {
+		hasLostDisk := (fault.Kind == KindWipe || fault.Kind == KindRollBack) && slices.Contains(fault.NodeIDs, nodeID)
+		if expected, found := i.storeIDs[nodeID]; found && !hasLostDisk {
+			var violation error
+			if status.Node.StoreId != expected {
+				violation = fmt.Errorf("node %d has store %016x after %v, expected %016x", nodeID, status.Node.StoreId, fault, expected)
+			}
+			i.results.recordResult(checkIntactDisk, violation)
+		}
+		i.storeIDs[nodeID] = status.Node.StoreId
+	}
+	return err
 }
 
 func applyToNodes(fault Fault, action func(nodeID uint32) error) error {
@@ -110,12 +133,9 @@ func (i *injector) replaceDisks(ctx context.Context, fault Fault) error {
 			return err
 		}
 	}
-	storeIDs := make([]uint64, len(i.cluster.GetNodes())+1)
 	err := applyToNodes(fault, func(nodeID uint32) error {
-		status, err := i.cluster.GetNodeStatus(ctx, nodeID)
-		storeIDs[nodeID] = status.GetNode().GetStoreId()
 		directory := i.getDataDirectory(nodeID)
-		if err = errors.Join(err, i.cluster.Kill(nodeID), os.RemoveAll(directory)); err != nil || fault.Kind == KindWipe {
+		if err := errors.Join(i.cluster.Kill(nodeID), os.RemoveAll(directory)); err != nil || fault.Kind == KindWipe {
 			return err
 		}
 		return os.Rename(directory+copySuffix, directory)
@@ -129,9 +149,9 @@ func (i *injector) replaceDisks(ctx context.Context, fault Fault) error {
 	return applyToNodes(fault, func(nodeID uint32) error {
 		return i.waitUntil(ctx, checkRepair, i.recoveryTimeout, func(ctx context.Context) error {
 			status, err := i.cluster.GetNodeStatus(ctx, nodeID)
-			if err == nil && (!status.Ready || status.Node.StoreId == storeIDs[nodeID]) {
-				return fmt.Errorf("node %d is %v with ready=%t and store %d, expected ready with a store other than %d",
-					nodeID, status.State, status.Ready, status.Node.StoreId, storeIDs[nodeID])
+			if err == nil && (!status.Ready || status.Node.StoreId == i.storeIDs[nodeID]) {
+				return fmt.Errorf("node %d is %v with ready=%t and store %016x, expected ready with a store other than %016x",
+					nodeID, status.State, status.Ready, status.Node.StoreId, i.storeIDs[nodeID])
 			}
 			return err
 		})

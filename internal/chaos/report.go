@@ -17,6 +17,7 @@ const (
 	checkCaughtUp     = "no_read_before_catch_up"
 	checkNoMajority   = "refusal_without_majority"
 	checkRejoin       = "rejoin_within_30s"
+	checkIntactDisk   = "intact_disk_kept"
 	checkRepair       = "disk_repaired"
 	checkProgress     = "progress_after_healing"
 	checkProcesses    = "no_process_exit"
@@ -35,7 +36,7 @@ var promises = []struct {
 	}},
 	{"3. A restarted replica catches up before it serves reads", []string{checkCaughtUp}},
 	{"4. A shard without a majority refuses requests", []string{checkNoMajority}},
-	{"5. A replica rejoins within 30 seconds", []string{checkRejoin}},
+	{"5. A replica rejoins within 30 seconds", []string{checkRejoin, checkIntactDisk}},
 	{"6. An empty or old disk is repaired", []string{checkRepair}},
 	{"The cluster recovers by itself", []string{checkProgress, checkProcesses}},
 }

@@ -1,0 +1,18 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMutations_MatchTheSources(t *testing.T) {
+	for _, current := range mutations {
+		require.NoError(t, writeOverlay(current, "../..", t.TempDir()))
+	}
+}
+
+func TestWriteOverlay_FailsWhenSourceDoesNotMatch(t *testing.T) {
+	outdated := mutation{name: "outdated", replacements: []replacement{{"go.mod", "absent text", ""}}}
+	require.ErrorContains(t, writeOverlay(outdated, "../..", t.TempDir()), "no longer contains")
+}
