@@ -13,6 +13,10 @@ import (
 // answer to the previous state may still arrive.
 const snapshotRetryTicks = 4
 
+// maxStalledTicks bounds the wait for a commit while a majority is connected
+// but takes no entries, because it is throttled or its disks are stalled.
+const maxStalledTicks = 40
+
 // leadership is the state of one term as leader. Discarding it discards the overlay.
 type leadership struct {
 	// evaluator is nil until an entry of this term has been applied.
@@ -36,6 +40,9 @@ type leadership struct {
 	changeEndCount uint64
 	transfer       transfer
 
+	// stalledTicks counts the ticks for which proposals have waited since an entry was last applied.
+	stalledTicks int
+
 	// The values at the previous tick.
 	tickLastIndex, tickRound uint64
 }
@@ -56,13 +63,7 @@ func (r *Replica) beginLeadership() {
 func (r *Replica) endLeadership() {
 	ended := r.leader
 	r.leader = nil
-	for _, task := range ended.proposed.drain() {
-		if task.IsWrite() {
-			r.finishTask(task, kv.NewUnknown(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the leader changed after the write was proposed"))
-		} else {
-			r.redirectTask(task, ended.transfer.nodeID)
-		}
-	}
+	r.abandonProposed(ended, "the leader changed after the write was proposed")
 	for _, pending := range ended.confirmations.drain() {
 		if pending.task != nil {
 			r.redirectTask(pending.task, ended.transfer.nodeID)
@@ -75,6 +76,19 @@ func (r *Replica) endLeadership() {
 		ended.finishChange(ErrNotLeader)
 	}
 }
+
+// abandonProposed answers the tasks whose entries may still commit.
+func (r *Replica) abandonProposed(l *leadership, cause string) {
+	for _, task := range l.proposed.drain() {
+		if task.IsWrite() {
+			r.finishTask(task, kv.NewUnknown(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, cause))
+		} else {
+			r.redirectTask(task, l.transfer.nodeID)
+		}
+	}
+}
+
+func (l *leadership) isStalled() bool { return l.stalledTicks > maxStalledTicks }
 
 // stepDown fails the library's quorum check: the first check clears the
 // followers' activity, and the second finds none.
@@ -106,6 +120,7 @@ func (r *Replica) proposeEntry() {
 // finishProposal runs after an entry of the current term was applied.
 func (r *Replica) finishProposal(entry *raftpb.Entry) {
 	l := r.leader
+	l.stalledTicks = 0
 	switch {
 	case l.evaluator == nil:
 		l.evaluator = kv.NewEvaluator(r.state)
@@ -142,6 +157,12 @@ func (r *Replica) broadcastHeartbeat() {
 // idle shard nor a busy one pays for them.
 func (r *Replica) tickLeader() (busy bool) {
 	l := r.leader
+	if l.sealedCount > l.appliedCount {
+		// Stalled tasks would keep the worker's other shards from being admitted.
+		if l.stalledTicks++; l.isStalled() {
+			r.abandonProposed(l, "a majority has not stored the write in time")
+		}
+	}
 	idle := r.log.lastIndex == l.tickLastIndex
 	overdue := !r.hasLiveMajority() || l.transfer.started
 	if l.confirmations.getCount() > 0 && l.confirmations.peek().round <= l.tickRound {

@@ -86,6 +86,8 @@ func (r *Replica) startTask(task *Task) {
 		r.redirectTask(task, 0)
 	case r.leader != nil && !r.hasLiveMajority():
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("shard %d has no live majority", r.shard)))
+	case task.IsWrite() && r.leader != nil && r.leader.isStalled():
+		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("a majority of shard %d stores no entries", r.shard)))
 	case task.IsWrite() && r.mustWait(), !r.isReadyLeader():
 		r.waiting = append(r.waiting, task)
 	case task.IsWrite():
