@@ -36,7 +36,7 @@ type injector struct {
 func (i *injector) runFault(ctx context.Context, fault Fault) error {
 	var err error
 	switch fault.Kind {
-	case KindPartition, KindOneWay:
+	case KindPartition, KindOneWay, KindSplit:
 		err = i.holdFault(ctx, fault)
 	case KindPause:
 		err = errors.Join(applyToNodes(fault, i.cluster.Pause), i.holdFault(ctx, fault), applyToNodes(fault, i.cluster.Resume))
@@ -79,7 +79,7 @@ func applyToNodes(fault Fault, action func(nodeID uint32) error) error {
 
 func (i *injector) holdFault(ctx context.Context, fault Fault) error {
 	i.network.BlockLinks(fault.BlockedLinks)
-	if fault.Kind == KindKillMajority {
+	if fault.Kind == KindKillMajority || fault.Kind == KindSplit {
 		defer i.beginOutage()()
 	}
 	return cluster.Sleep(ctx, fault.Duration)

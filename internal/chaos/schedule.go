@@ -11,8 +11,8 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// The kinds of faults. Only KindKillMajority and KindKillAll affect more than
-// two nodes, and no other fault overlaps the loss of a disk.
+// The kinds of faults. Only KindKillMajority, KindKillAll and KindSplit affect
+// more than two nodes, and no other fault overlaps the loss of a disk.
 const (
 	KindKill         Kind = "kill"
 	KindKillMajority Kind = "kill_majority"
@@ -21,12 +21,13 @@ const (
 	KindPause        Kind = "pause"
 	KindPartition    Kind = "partition"
 	KindOneWay       Kind = "one_way_partition"
+	KindSplit        Kind = "split_into_pairs"
 	KindWipe         Kind = "wipe_disk"
 	KindRollBack     Kind = "roll_back_disk"
 )
 
 // allKinds starts with the kinds that a short run should not miss.
-var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindKillAll, KindTerminate}
+var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate}
 
 // Fault is one element of a schedule.
 type Fault struct {
@@ -69,7 +70,7 @@ func generateFault(random *rand.Rand, kind Kind, nodeCount int) Fault {
 	switch kind {
 	case KindKillMajority:
 		targetCount = nodeCount - 2
-	case KindKillAll:
+	case KindKillAll, KindSplit:
 		targetCount = nodeCount
 	}
 	fault := Fault{
@@ -82,6 +83,10 @@ func generateFault(random *rand.Rand, kind Kind, nodeCount int) Fault {
 	switch kind {
 	case KindPartition:
 		fault.BlockedLinks = ListLinks(fault.NodeIDs, otherIDs)
+	case KindSplit:
+		for start := 0; start+2 < nodeCount; start += 2 {
+			fault.BlockedLinks = append(fault.BlockedLinks, ListLinks(nodeIDs[start:start+2], nodeIDs[start+2:])...)
+		}
 	case KindOneWay:
 		isOutbound := random.IntN(2) == 0
 		fault.BlockedLinks = slices.DeleteFunc(ListLinks(fault.NodeIDs, otherIDs), func(link Link) bool {

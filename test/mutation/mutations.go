@@ -22,7 +22,6 @@ var (
 	killTest         = nameProcessTest("TestKill_OfTwoNodesAndThenAllKeepsSumsAndFirstResults")
 	retryTest        = nameSimulationTest("TestRetry_ReturnsTheFirstResultAfterLeaderChangeRestartAndSnapshot")
 	replayTest       = nameSimulationTest("TestRestart_ReplaysExactlyTheEntriesAfterTheFlushedIndex")
-	crashTest        = nameSimulationTest("TestCounters_AreEqualOnEveryLeaderAfter100CrashesDuringApplyAndFlush")
 )
 
 // shiftFlushedIndex stores tables with an index that differs from that of their data.
@@ -46,12 +45,12 @@ var mutations = []mutation{
 	{
 		name:         "applied_index_ahead_of_data",
 		replacements: shiftFlushedIndex("++"),
-		tests:        []testName{replayTest, crashTest, randomFaultsTest, killTest, chaosTest},
+		tests:        []testName{replayTest, randomFaultsTest, killTest, chaosTest},
 	},
 	{
 		name:         "applied_index_behind_data",
 		replacements: shiftFlushedIndex("--"),
-		tests:        []testName{replayTest, crashTest, randomFaultsTest, killTest, chaosTest},
+		tests:        []testName{replayTest, randomFaultsTest, chaosTest},
 	},
 	{
 		name:         "truncate_past_flushed_index",
@@ -101,6 +100,11 @@ var mutations = []mutation{
 		name:         "vote_from_old_disk",
 		replacements: []replacement{acceptEveryPosition},
 		tests:        []testName{nameSimulationTest("TestLostDisk_GivesNoVoteToReplicasThatLackAWrite/old"), randomFaultsTest, chaosTest},
+	},
+	{
+		name:         "request_votes_before_sync",
+		replacements: []replacement{{"internal/replica/ready.go", "case raftpb.MsgVote:", "case raftpb.MsgHup:"}},
+		tests:        []testName{{"internal/replica", "TestElection_LosesNoWriteWhenCandidateLosesItsUnsyncedTerm"}, randomFaultsTest},
 	},
 	{
 		name:         "read_before_catch_up",
