@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -17,7 +18,7 @@ const (
 	defaultRetentionMs = 24 * 60 * 60 * 1000
 	// maxSessionLifetimeMs is the documented hour, plus a margin for clock differences.
 	maxSessionLifetimeMs = 65 * 60 * 1000
-	fingerprintSize      = 16
+	fingerprintSize      = request.FingerprintSize
 	// initialEntryCapacity fits one typical payment write.
 	initialEntryCapacity = 320
 )
@@ -188,12 +189,13 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
 	if stored := scratch.records[index]; stored.Version != 0 && !stored.IsExpired(e.shardTime) {
-		encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:])
-		if !matches {
-			return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH,
-				"the idempotency key was already used with other parameters")
+		if encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:]); matches {
+			if response := decodeResponse(encoded); fitsOperations(response, index) {
+				return response
+			}
 		}
-		return decodeResponse(encoded)
+		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH,
+			"the idempotency key was already used with other parameters")
 	}
 	response := e.executeRequest(task, scratch)
 	retention := task.Request.Idempotency.RetentionMs

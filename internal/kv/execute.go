@@ -84,10 +84,13 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, lastVersion 
 			failure.FailedIndex = uint32(index)
 			return failure
 		}
-		switch operation.Type {
-		case onelogv1.OperationType_OPERATION_TYPE_GET:
+		switch {
+		case operation.Type == onelogv1.OperationType_OPERATION_TYPE_GET:
 			continue
-		case onelogv1.OperationType_OPERATION_TYPE_PUT, onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
+		case operation.Imported != nil:
+			next = selectImportedRecord(operation.Imported, current, next, lastVersion)
+			result.Version = next.Version
+		case operation.Type != onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			lastVersion++
 			next.Version, result.Version = lastVersion, lastVersion
 		}

@@ -78,12 +78,15 @@ func (t *Task) hasIdempotencyKey() bool { return t.isWrite && t.Request.Idempote
 // appendKey appends the engine key of lookups[index].
 func (t *Task) appendKey(buffer []byte, index int) []byte {
 	operations := t.Request.Operations
-	if index < len(operations) {
+	var idempotencyKey []byte
+	if index == len(operations) {
+		idempotencyKey = t.Request.Idempotency.Key
+	} else if idempotencyKey = operations[index].Imported.GetIdempotencyKey(); len(idempotencyKey) == 0 {
 		return keyspace.AppendKey(buffer, t.slot, keyspace.KindData, operations[index].Key)
 	}
 	buffer = keyspace.AppendKey(buffer, t.slot, keyspace.KindIdempotency, nil)
 	buffer = wire.AppendBytes(buffer, keyspace.GetPartitionKey(operations[0].Key))
-	return append(buffer, t.Request.Idempotency.Key...)
+	return append(buffer, idempotencyKey...)
 }
 
 // needsRecord reports whether the result depends on the record of lookups[index].
@@ -92,7 +95,7 @@ func (t *Task) needsRecord(index int) bool {
 		return true
 	}
 	operation := t.Request.Operations[index]
-	return operation.Condition != onelogv1.Condition_CONDITION_NONE ||
+	return operation.Condition != onelogv1.Condition_CONDITION_NONE || operation.Imported != nil ||
 		operation.Type == onelogv1.OperationType_OPERATION_TYPE_GET ||
 		operation.Type == onelogv1.OperationType_OPERATION_TYPE_INCREMENT
 }

@@ -66,8 +66,14 @@ func ValidateContent(request *onelogv1.Request) (slot uint16, failure *onelogv1.
 	if len(operations) > MaxOperationCount {
 		return 0, NewTooLargeError("operation count", len(operations), MaxOperationCount)
 	}
+	if operations[0].GetImported() != nil {
+		return keyspace.GetSlot(operations[0].Key), validateImported(request)
+	}
 	for index, operation := range operations {
-		failure = validateOperation(operation)
+		if operation.GetImported() != nil {
+			return 0, newMisplacedImportError()
+		}
+		failure = validateOperation(operation, MaxValueSize)
 		if failure == nil && index > 0 {
 			failure = validatePartition(operations[0].Key, operation.Key)
 		}
@@ -97,14 +103,14 @@ func validatePartition(firstKey, key []byte) *onelogv1.Error {
 	return nil
 }
 
-func validateOperation(operation *onelogv1.Operation) *onelogv1.Error {
+func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.Error {
 	switch {
 	case len(operation.GetKey()) == 0:
 		return NewInvalidError("key is empty, expected 1 to %d bytes", MaxKeySize)
 	case len(operation.Key) > MaxKeySize:
 		return NewTooLargeError("key size in bytes", len(operation.Key), MaxKeySize)
-	case len(operation.Value) > MaxValueSize:
-		return NewTooLargeError("value size in bytes", len(operation.Value), MaxValueSize)
+	case len(operation.Value) > valueLimit:
+		return NewTooLargeError("value size in bytes", len(operation.Value), valueLimit)
 	case len(operation.ExpectedValue) > MaxValueSize:
 		return NewTooLargeError("expected value size in bytes", len(operation.ExpectedValue), MaxValueSize)
 	case operation.Type < Get || operation.Type > Increment:

@@ -108,6 +108,10 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		return p.checkPrefix(roleRead, p.ReadPrefixes, message.Scan.Prefix)
 	}
 	for _, operation := range message.Operations {
+		if operation.Imported != nil {
+			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+				"importing a version or an idempotency record requires an administrator certificate, and %q is not one", p.Name)
+		}
 		var failure *onelogv1.Error
 		if operation.Type != request.Get {
 			failure = p.checkPrefix(roleWrite, p.WritePrefixes, operation.Key)

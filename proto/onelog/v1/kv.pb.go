@@ -336,9 +336,11 @@ type Operation struct {
 	ExpectedVersion uint64    `protobuf:"varint,7,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	ExpectedValue   []byte    `protobuf:"bytes,8,opt,name=expected_value,json=expectedValue,proto3" json:"expected_value,omitempty"`
 	// Increment only. min and max bound the result.
-	Delta         int64  `protobuf:"zigzag64,9,opt,name=delta,proto3" json:"delta,omitempty"`
-	Min           *int64 `protobuf:"zigzag64,10,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	Max           *int64 `protobuf:"zigzag64,11,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Delta int64  `protobuf:"zigzag64,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	Min   *int64 `protobuf:"zigzag64,10,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max   *int64 `protobuf:"zigzag64,11,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// For administrators, on a request's only operation: an unconditional put.
+	Imported      *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +452,70 @@ func (x *Operation) GetMax() int64 {
 	return 0
 }
 
+func (x *Operation) GetImported() *Imported {
+	if x != nil {
+		return x.Imported
+	}
+	return nil
+}
+
+// Imported makes a put restore a record that "onelog export" has read.
+type Imported struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 2^62. The record keeps this version unless the key has another record
+	// whose version is at least as high. It then gets a new version.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// If set, the put restores the stored result of this idempotency key, unless
+	// one exists. Operation.key is its partition key, and expires_at_ms is required.
+	IdempotencyKey []byte `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Imported) Reset() {
+	*x = Imported{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Imported) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Imported) ProtoMessage() {}
+
+func (x *Imported) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Imported.ProtoReflect.Descriptor instead.
+func (*Imported) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Imported) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Imported) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
 // Session identifies one write of one client. Sequence numbers are compared
 // only within a shard, so a client may number each shard separately.
 type Session struct {
@@ -469,7 +535,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	mi := &file_onelog_v1_kv_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +547,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	mi := &file_onelog_v1_kv_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +560,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Session) GetClientId() uint64 {
@@ -538,7 +604,7 @@ type Idempotency struct {
 
 func (x *Idempotency) Reset() {
 	*x = Idempotency{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[2]
+	mi := &file_onelog_v1_kv_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +616,7 @@ func (x *Idempotency) String() string {
 func (*Idempotency) ProtoMessage() {}
 
 func (x *Idempotency) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[2]
+	mi := &file_onelog_v1_kv_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +629,7 @@ func (x *Idempotency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idempotency.ProtoReflect.Descriptor instead.
 func (*Idempotency) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{2}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Idempotency) GetKey() []byte {
@@ -595,7 +661,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	mi := &file_onelog_v1_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +673,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	mi := &file_onelog_v1_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +686,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{3}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanRequest) GetPrefix() []byte {
@@ -673,7 +739,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[4]
+	mi := &file_onelog_v1_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +751,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[4]
+	mi := &file_onelog_v1_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +764,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Request) GetId() uint64 {
@@ -762,7 +828,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[5]
+	mi := &file_onelog_v1_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +840,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[5]
+	mi := &file_onelog_v1_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +853,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -829,7 +895,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[6]
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +907,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[6]
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +920,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{6}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -911,7 +977,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +989,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1002,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Response) GetId() uint64 {
@@ -993,7 +1059,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1071,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1084,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1047,7 +1113,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1125,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1138,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1099,7 +1165,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1177,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1190,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1156,7 +1222,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1234,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1247,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -1246,7 +1312,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1324,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1337,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1323,7 +1389,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1401,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1414,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1411,7 +1477,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1489,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1502,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -1526,7 +1592,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1604,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1617,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -1585,7 +1651,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1663,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1676,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -1638,7 +1704,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1716,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1729,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -1718,7 +1784,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1796,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1809,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -1770,7 +1836,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1848,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1861,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -1809,7 +1875,7 @@ var File_onelog_v1_kv_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xf6\x02\n" +
+	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xa7\x03\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.onelog.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1822,9 +1888,13 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05delta\x18\t \x01(\x12R\x05delta\x12\x15\n" +
 	"\x03min\x18\n" +
 	" \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\v \x01(\x12H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x03max\x18\v \x01(\x12H\x01R\x03max\x88\x01\x01\x12/\n" +
+	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimportedB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x91\x01\n" +
+	"\x04_max\"M\n" +
+	"\bImported\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\"\x91\x01\n" +
 	"\aSession\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
@@ -1992,7 +2062,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -2000,80 +2070,82 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(Outcome)(0),                 // 3: onelog.v1.Outcome
 	(ErrorCode)(0),               // 4: onelog.v1.ErrorCode
 	(*Operation)(nil),            // 5: onelog.v1.Operation
-	(*Session)(nil),              // 6: onelog.v1.Session
-	(*Idempotency)(nil),          // 7: onelog.v1.Idempotency
-	(*ScanRequest)(nil),          // 8: onelog.v1.ScanRequest
-	(*Request)(nil),              // 9: onelog.v1.Request
-	(*Error)(nil),                // 10: onelog.v1.Error
-	(*Result)(nil),               // 11: onelog.v1.Result
-	(*Response)(nil),             // 12: onelog.v1.Response
-	(*RequestBatch)(nil),         // 13: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 14: onelog.v1.ResponseBatch
-	(*GetRequest)(nil),           // 15: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 16: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 17: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 18: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 19: onelog.v1.CompareAndSetRequest
-	(*TransactRequest)(nil),      // 20: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 21: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 22: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 23: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 24: onelog.v1.Routing.Shard
+	(*Imported)(nil),             // 6: onelog.v1.Imported
+	(*Session)(nil),              // 7: onelog.v1.Session
+	(*Idempotency)(nil),          // 8: onelog.v1.Idempotency
+	(*ScanRequest)(nil),          // 9: onelog.v1.ScanRequest
+	(*Request)(nil),              // 10: onelog.v1.Request
+	(*Error)(nil),                // 11: onelog.v1.Error
+	(*Result)(nil),               // 12: onelog.v1.Result
+	(*Response)(nil),             // 13: onelog.v1.Response
+	(*RequestBatch)(nil),         // 14: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 15: onelog.v1.ResponseBatch
+	(*GetRequest)(nil),           // 16: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 17: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 18: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 19: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 20: onelog.v1.CompareAndSetRequest
+	(*TransactRequest)(nil),      // 21: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 22: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 23: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 24: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 25: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
 	1,  // 1: onelog.v1.Operation.condition:type_name -> onelog.v1.Condition
-	0,  // 2: onelog.v1.ScanRequest.consistency:type_name -> onelog.v1.Consistency
-	5,  // 3: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
-	8,  // 4: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
-	6,  // 5: onelog.v1.Request.session:type_name -> onelog.v1.Session
-	7,  // 6: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
-	0,  // 7: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
-	4,  // 8: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
-	3,  // 9: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
-	11, // 10: onelog.v1.Response.results:type_name -> onelog.v1.Result
-	10, // 11: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	9,  // 12: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	12, // 13: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	0,  // 14: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 15: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	7,  // 16: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 17: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 18: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	7,  // 19: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 20: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	7,  // 21: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 22: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	7,  // 23: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 24: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	5,  // 25: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	7,  // 26: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 27: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	23, // 28: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	24, // 29: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	15, // 30: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	16, // 31: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	17, // 32: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	18, // 33: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	19, // 34: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	20, // 35: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	8,  // 36: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	13, // 37: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	21, // 38: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	12, // 39: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	12, // 40: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	12, // 41: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	12, // 42: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	12, // 43: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	12, // 44: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	12, // 45: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	14, // 46: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	22, // 47: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	39, // [39:48] is the sub-list for method output_type
-	30, // [30:39] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
+	0,  // 3: onelog.v1.ScanRequest.consistency:type_name -> onelog.v1.Consistency
+	5,  // 4: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
+	9,  // 5: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
+	7,  // 6: onelog.v1.Request.session:type_name -> onelog.v1.Session
+	8,  // 7: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
+	0,  // 8: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
+	4,  // 9: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
+	3,  // 10: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
+	12, // 11: onelog.v1.Response.results:type_name -> onelog.v1.Result
+	11, // 12: onelog.v1.Response.error:type_name -> onelog.v1.Error
+	10, // 13: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	13, // 14: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	0,  // 15: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 16: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	8,  // 17: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 18: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 19: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	8,  // 20: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 21: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	8,  // 22: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 23: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	8,  // 24: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 25: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	5,  // 26: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	8,  // 27: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 28: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	24, // 29: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	25, // 30: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	16, // 31: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	17, // 32: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	18, // 33: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	19, // 34: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	20, // 35: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	21, // 36: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	9,  // 37: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	14, // 38: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	22, // 39: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	13, // 40: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	13, // 41: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	13, // 42: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	13, // 43: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	13, // 44: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	13, // 45: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	13, // 46: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	15, // 47: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	23, // 48: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	40, // [40:49] is the sub-list for method output_type
+	31, // [31:40] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -2082,8 +2154,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[13].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[14].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[14].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[15].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -2093,7 +2165,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

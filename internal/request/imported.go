@@ -1,0 +1,73 @@
+package request
+
+import (
+	"bytes"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// MaxImportedVersion leaves a shard's version counter room to grow.
+	MaxImportedVersion = 1 << 62
+	// FingerprintSize is the length of the digest that precedes the response in an idempotency record.
+	FingerprintSize = 16
+	// maxIdempotencyRecordSize fits a response with the largest amount of values.
+	maxIdempotencyRecordSize = MaxRequestSize + 64<<10
+)
+
+// validateImported checks a request whose first operation is imported.
+func validateImported(request *onelogv1.Request) *onelogv1.Error {
+	operation := request.Operations[0]
+	switch version := operation.Imported.Version; {
+	case len(request.Operations) > 1 || operation.Type != Put || operation.Condition != onelogv1.Condition_CONDITION_NONE || request.Idempotency != nil:
+		return newMisplacedImportError()
+	case version == 0 || version > MaxImportedVersion:
+		return NewInvalidError("version %d is outside the range 1 to %d", version, uint64(MaxImportedVersion))
+	}
+	valueLimit := MaxValueSize
+	if len(operation.Imported.IdempotencyKey) > 0 {
+		if failure := validateIdempotencyRecord(operation); failure != nil {
+			return failure
+		}
+		valueLimit = maxIdempotencyRecordSize
+	}
+	if failure := validateOperation(operation, valueLimit); failure != nil {
+		return failure
+	}
+	return validateWrite(request)
+}
+
+func newMisplacedImportError() *onelogv1.Error {
+	return NewInvalidError("imported applies only to a request with one unconditional put and no idempotency")
+}
+
+// validateIdempotencyRecord admits only a value that a shard can later decode and return.
+func validateIdempotencyRecord(operation *onelogv1.Operation) *onelogv1.Error {
+	switch keySize := len(operation.Imported.IdempotencyKey); {
+	case keySize > MaxIdempotencyKeySize:
+		return NewTooLargeError("idempotency key size in bytes", keySize, MaxIdempotencyKeySize)
+	case !bytes.Equal(keyspace.GetPartitionKey(operation.Key), operation.Key):
+		return NewInvalidError("key %.100q of an idempotency record is not a partition key", operation.Key)
+	case operation.ExpiresAtMs == 0:
+		return NewInvalidError("an idempotency record requires an expiry time")
+	case len(operation.Value) > maxIdempotencyRecordSize:
+		return NewTooLargeError("idempotency record size in bytes", len(operation.Value), maxIdempotencyRecordSize)
+	}
+	var response onelogv1.Response
+	if len(operation.Value) < FingerprintSize || response.UnmarshalVTUnsafe(operation.Value[FingerprintSize:]) != nil || !isStorable(&response) {
+		return NewInvalidError("the value (%d bytes) is not an exported idempotency record", len(operation.Value))
+	}
+	return nil
+}
+
+func isStorable(response *onelogv1.Response) bool {
+	switch response.Outcome {
+	case Applied:
+		return response.Error == nil && len(response.Results) >= 1 && len(response.Results) <= MaxOperationCount
+	case ConditionFailed:
+		return response.Error == nil && len(response.Results) == 1
+	default:
+		return response.Outcome == NotApplied && response.Error != nil && len(response.Results) == 0
+	}
+}
