@@ -1,0 +1,82 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/bulk"
+	"github.com/dorellpay/onelog/internal/disk"
+)
+
+func init() { rootCommand.AddCommand(newExportCommand()) }
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write all records to a new JSON Lines file",
+		Long: `Write every record, with its version and expiry, and every idempotency record, in
+the format of import. FILE "-" is standard output; the summary then goes to standard error.
+A running cluster is not exported at one instant: stop writers for a consistent copy.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		admin, err := connectAdmin(command, flags)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		var summary bulk.ExportSummary
+		writeRecords := func(output io.Writer) (err error) {
+			progress := bulk.NewProgress(os.Stderr, int64(len(admin.GetTopology().Shards)-1), "shards")
+			defer progress.Close()
+			summary, err = bulk.Export(command.Context(), admin, output, func(doneCount, _ int) { progress.SetCount(int64(doneCount)) })
+			return err
+		}
+		summaryOutput := command.OutOrStdout()
+		if arguments[0] == standardStream {
+			summaryOutput, err = command.ErrOrStderr(), writeRecords(command.OutOrStdout())
+		} else {
+			err = createCompleteFile(arguments[0], writeRecords)
+		}
+		if err != nil {
+			return fmt.Errorf("export %s: %w", arguments[0], err)
+		}
+		if flags.json {
+			return printJSON(summaryOutput, summary)
+		}
+		_, err = fmt.Fprintf(summaryOutput, "Exported %d records, of which %d are idempotency records, in %s.\n",
+			summary.RecordCount, summary.IdempotencyCount, humanize.IBytes(summary.SizeBytes))
+		return err
+	}
+	return command
+}
+
+// createCompleteFile gives the file its name only once it is complete and durable,
+// because a truncated export would be a valid input of import.
+func createCompleteFile(path string, write func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > 0) {
+		return fmt.Errorf("%w; name a new file, or %q for standard output", os.ErrExist, standardStream)
+	}
+	directory := filepath.Dir(path)
+	file, err := os.CreateTemp(directory, filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	if err = write(file); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return disk.SyncDirectory(disk.NewOS(), directory)
+}

@@ -1,0 +1,218 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/bulk"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/disk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func init() { rootCommand.AddCommand(newImportCommand()) }
+
+const (
+	// standardStream is the file name of standard input or output.
+	standardStream = "-"
+	routingTimeout = 10 * time.Second
+)
+
+type importCommand struct {
+	*cobra.Command
+	flags                     *clientFlags
+	inputPath, checkpointPath string
+	check, restart            bool
+}
+
+func newImportCommand() *cobra.Command {
+	c := &importCommand{Command: &cobra.Command{
+		Use:   "import FILE",
+		Short: "Write the records of a JSON Lines file",
+		Long: `Write one record per line. FILE "-" is standard input.
+
+  {"key": "{acct:7}/balance", "value": "100"}
+  {"key": "token/1", "value_base64": "AP8=", "ttl": "24h"}
+  {"key_base64": "/wA=", "value": "x", "expires_at": "2030-01-31T12:00:00Z"}
+
+Existing keys are overwritten, and the last line of a key wins. The import stops
+at the first invalid line. After a failure, repeat the command to resume.`,
+		Args: cobra.ExactArgs(1),
+	}}
+	c.flags = addClientFlags(c.Command)
+	c.Flags().BoolVar(&c.check, "check", false, "validate every line and write nothing; needs no cluster")
+	c.Flags().BoolVar(&c.restart, "restart", false, "start at the first line instead of resuming")
+	c.Flags().StringVar(&c.checkpointPath, "checkpoint", "", "`file` that records the progress (default: in the user's cache directory; none for a pipe)")
+	c.RunE = func(_ *cobra.Command, arguments []string) error {
+		c.inputPath = arguments[0]
+		return c.runImport()
+	}
+	return c.Command
+}
+
+func (c *importCommand) runImport() error {
+	file, size, err := openImportFile(c.inputPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	verb, consume := "Imported", c.writeRecords
+	if c.check {
+		verb, consume = "Validated", c.validateRecords
+	}
+	startTime := time.Now()
+	summary, err := consume(file, size)
+	if err != nil {
+		return err
+	}
+	duration := time.Since(startTime)
+	if c.flags.json {
+		return printJSON(c.OutOrStdout(), struct {
+			bulk.ImportSummary
+			DurationSeconds float64 `json:"duration_seconds"`
+		}{summary, duration.Seconds()})
+	}
+	message := fmt.Sprintf("%s %d records in %.1f s (%.0f per second).", verb, summary.RecordCount, duration.Seconds(), float64(summary.RecordCount)/duration.Seconds())
+	if summary.ExpiredCount > 0 {
+		message += fmt.Sprintf(" %d of them had already expired.", summary.ExpiredCount)
+	}
+	_, err = fmt.Fprintln(c.OutOrStdout(), message)
+	return err
+}
+
+// openImportFile returns the size -1 for standard input and for a pipe.
+func openImportFile(path string) (file *os.File, size int64, err error) {
+	if path == standardStream {
+		return os.Stdin, -1, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	if info.IsDir() {
+		return nil, 0, fmt.Errorf("%s is a directory, expected a JSON Lines file", path)
+	}
+	if size = -1; info.Mode().IsRegular() {
+		size = info.Size()
+	}
+	file, err = os.Open(path)
+	return file, size, err
+}
+
+func (c *importCommand) validateRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
+	return c.importWithProgress(input, size, bulk.ImportOptions{})
+}
+
+func (c *importCommand) importWithProgress(input io.Reader, size int64, options bulk.ImportOptions) (bulk.ImportSummary, error) {
+	progress, savePosition := bulk.NewProgress(os.Stderr, size, "bytes"), options.OnProgress
+	options.OnProgress = func(position bulk.Position) error {
+		progress.SetCount(position.ByteCount)
+		if savePosition == nil {
+			return nil
+		}
+		return savePosition(position)
+	}
+	summary, err := bulk.Import(c.Context(), input, options)
+	progress.Close()
+	if err != nil && c.Context().Err() != nil {
+		err = errors.New("interrupted")
+	} else if errors.Is(err, bulk.ErrInputChanged) {
+		err = fmt.Errorf("%w; --restart imports all lines again", err)
+	}
+	if err != nil {
+		return summary, fmt.Errorf("import %s: %w", c.inputPath, err)
+	}
+	return summary, nil
+}
+
+func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
+	config, err := c.flags.getClientConfig()
+	if err != nil {
+		return bulk.ImportSummary{}, err
+	}
+	store, err := client.New(c.Context(), config)
+	if err != nil {
+		return bulk.ImportSummary{}, err
+	}
+	defer store.Close()
+	if size < 0 && c.checkpointPath == "" {
+		return c.importWithProgress(input, size, bulk.ImportOptions{Store: store})
+	}
+
+	checkpoint, err := c.openCheckpoint()
+	if err != nil {
+		return bulk.ImportSummary{}, fmt.Errorf("%w (see --checkpoint and --restart)", err)
+	}
+	if lineCount := checkpoint.GetPosition().LineCount; lineCount > 0 {
+		fmt.Fprintf(c.ErrOrStderr(), "Resuming after line %d.\n", lineCount)
+	}
+	summary, err := c.importWithProgress(input, size, bulk.ImportOptions{Store: store, Start: checkpoint.GetPosition(), OnProgress: checkpoint.Advance})
+	lineCount := checkpoint.GetPosition().LineCount
+	if err == nil || lineCount == 0 {
+		return summary, errors.Join(err, checkpoint.Remove())
+	}
+	if saveError := checkpoint.Save(); saveError != nil || errors.Is(err, bulk.ErrInputChanged) {
+		return summary, errors.Join(err, saveError)
+	}
+	return summary, fmt.Errorf("%w\nThe same command resumes after line %d", err, lineCount)
+}
+
+// openCheckpoint keeps the default file out of the input's directory, which may be read-only.
+func (c *importCommand) openCheckpoint() (*bulk.Checkpoint, error) {
+	clusterID, err := fetchClusterID(c.Context(), c.flags)
+	if err != nil {
+		return nil, err
+	}
+	fs, path := disk.NewOS(), c.checkpointPath
+	if path == "" {
+		cacheDirectory, cacheError := os.UserCacheDir()
+		inputPath, pathError := filepath.Abs(c.inputPath)
+		if err := errors.Join(cacheError, pathError); err != nil {
+			return nil, err
+		}
+		path = filepath.Join(cacheDirectory, "onelog", fmt.Sprintf("import-%016x-%016x", clusterID, xxhash.Sum64String(inputPath)))
+		if err := disk.MakeDirectory(fs, filepath.Dir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return bulk.OpenCheckpoint(fs, path, clusterID, c.restart)
+}
+
+// fetchClusterID needs no administrator role, unlike the topology.
+func fetchClusterID(ctx context.Context, flags *clientFlags) (uint64, error) {
+	dialer, err := flags.getDialer()
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, routingTimeout)
+	defer cancel()
+	var clusterID atomic.Uint64
+	endpoints := flags.getEndpoints()
+	err = cluster.RunAll(len(endpoints), func(index int) error {
+		connection, err := dialer.Dial(endpoints[index])
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		routing, err := onelogv1.NewKVClient(connection).GetRouting(ctx, &onelogv1.GetRoutingRequest{})
+		if err == nil {
+			clusterID.Store(routing.ClusterId)
+			cancel()
+		}
+		return err
+	})
+	if clusterID.Load() == 0 {
+		return 0, errors.Join(errors.New("no endpoint returned the cluster's ID"), err)
+	}
+	return clusterID.Load(), nil
+}

@@ -1,0 +1,163 @@
+package bulk
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// pipelineDepth bounds the chunks that are being decoded, and those being written.
+const pipelineDepth = 3
+
+// ImportOptions configures Import.
+type ImportOptions struct {
+	// Store receives the records. Nil only validates them.
+	Store Store
+	// Start is the prefix that an earlier call has imported, or zero.
+	Start Position
+	// OnProgress, if set, is called whenever a longer prefix is durable. Its
+	// error ends the import.
+	OnProgress func(Position) error
+}
+
+// ImportSummary counts the work of one call of Import.
+type ImportSummary struct {
+	// RecordCount includes ExpiredCount, the records whose expires_at had passed.
+	RecordCount  uint64 `json:"record_count"`
+	ExpiredCount uint64 `json:"expired_count"`
+	// SkippedLineCount is the length of ImportOptions.Start.
+	SkippedLineCount uint64 `json:"skipped_line_count"`
+}
+
+// laneJob is one lane's part of a chunk. done receives a value once it is durable.
+type laneJob struct {
+	records []numberedRecord
+	done    chan<- struct{}
+}
+
+// pendingChunk is a chunk whose jobs have been queued.
+type pendingChunk struct {
+	*chunk
+	done <-chan struct{}
+}
+
+// Import writes the records of input. At an invalid line it returns a *LineError
+// after it has written all earlier lines, and no later one. After an error, a
+// read of input may still be in progress.
+func Import(ctx context.Context, input io.Reader, options ImportOptions) (ImportSummary, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	chunks, pending := make(chan *chunk, pipelineDepth), make(chan pendingChunk, pipelineDepth)
+	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.
+	go readChunks(ctx, input, options.Start, chunks)
+
+	var lanes [laneCount]chan laneJob
+	for index := range lanes {
+		lanes[index] = make(chan laneJob, pipelineDepth+1)
+		group.Go(func() error { return runLane(ctx, options.Store, lanes[index]) })
+	}
+	group.Go(func() error { return dispatchChunks(ctx, chunks, &lanes, pending) })
+	summary := ImportSummary{SkippedLineCount: options.Start.LineCount}
+	group.Go(func() error { return confirmChunks(ctx, pending, options.OnProgress, &summary) })
+	err := group.Wait()
+	return summary, err
+}
+
+// readChunks starts the decoding of each chunk, and closes chunks after the last.
+func readChunks(ctx context.Context, input io.Reader, start Position, chunks chan<- *chunk) {
+	reader := newChunkReader(input)
+	if err := reader.skipPrefix(start); err != nil {
+		failed := &chunk{err: err, decoded: make(chan struct{})}
+		close(failed.decoded)
+		chunks <- failed
+		return
+	}
+	for !reader.isAtEnd {
+		next := reader.readChunk()
+		go next.decodeLines()
+		if sendValue(ctx, chunks, next) != nil {
+			return
+		}
+	}
+	close(chunks)
+}
+
+// dispatchChunks passes the chunks to the lanes in order, up to the first with an error.
+func dispatchChunks(ctx context.Context, chunks <-chan *chunk, lanes *[laneCount]chan laneJob, pending chan<- pendingChunk) error {
+	defer func() {
+		close(pending)
+		for _, jobs := range lanes {
+			close(jobs)
+		}
+	}()
+	for {
+		next, err := receiveValue(ctx, chunks)
+		if next == nil {
+			return err
+		}
+		<-next.decoded
+		done := make(chan struct{}, laneCount)
+		for index, jobs := range lanes {
+			if err := sendValue(ctx, jobs, laneJob{next.lanes[index], done}); err != nil {
+				return err
+			}
+		}
+		if err := sendValue(ctx, pending, pendingChunk{next, done}); err != nil || next.err != nil {
+			return err
+		}
+	}
+}
+
+func runLane(ctx context.Context, store Store, jobs <-chan laneJob) error {
+	writer := newLane(store)
+	for job := range jobs {
+		if store != nil {
+			if err := writer.writeRecords(ctx, job.records); err != nil {
+				return err
+			}
+		}
+		job.done <- struct{}{}
+	}
+	return nil
+}
+
+// confirmChunks waits for each chunk in order, and reports the durable prefix.
+func confirmChunks(ctx context.Context, pending <-chan pendingChunk, onProgress func(Position) error, summary *ImportSummary) error {
+	for next := range pending {
+		for range laneCount {
+			if _, err := receiveValue(ctx, next.done); err != nil {
+				return err
+			}
+		}
+		summary.RecordCount += next.recordCount
+		summary.ExpiredCount += next.expiredCount
+		if next.err != nil {
+			return next.err
+		}
+		if onProgress != nil {
+			if err := onProgress(next.end); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// receiveValue returns the zero value and no error if channel is closed.
+func receiveValue[T any](ctx context.Context, channel <-chan T) (value T, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}

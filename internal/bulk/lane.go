@@ -1,0 +1,112 @@
+package bulk
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// laneCount is the number of slot ranges that are written concurrently.
+	laneCount = 64
+	// maxBatchSize keeps a lane well below the requests that one shard admits.
+	maxBatchSize = 2048
+
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// refusalTimeout bounds the retries of a batch of which nothing is accepted.
+	refusalTimeout = 2 * time.Minute
+)
+
+// Store is the part of *client.Client that an import needs.
+type Store interface {
+	Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response))
+}
+
+// lane writes the records of one slot range, one batch at a time. Retries reorder
+// concurrent requests, so a key is never in flight twice: its last line wins.
+type lane struct {
+	store   Store
+	request putRequest
+	// lastLines is scratch space: the last line of each key of a batch.
+	lastLines map[recordID]uint64
+}
+
+type recordID struct{ key, idempotencyKey string }
+
+func (r *record) getID() recordID { return recordID{string(r.key), string(r.idempotencyKey)} }
+
+func newLane(store Store) *lane {
+	return &lane{store: store, request: newPutRequest(), lastLines: map[recordID]uint64{}}
+}
+
+// writeRecords may modify records.
+func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error {
+	for batch := range slices.Chunk(records, maxBatchSize) {
+		if err := l.writeBatch(ctx, l.removeSuperseded(batch)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lane) removeSuperseded(batch []numberedRecord) []numberedRecord {
+	clear(l.lastLines)
+	for index := range batch {
+		l.lastLines[batch[index].getID()] = batch[index].lineNumber
+	}
+	if len(l.lastLines) == len(batch) {
+		return batch
+	}
+	return slices.DeleteFunc(batch, func(r numberedRecord) bool { return l.lastLines[r.getID()] != r.lineNumber })
+}
+
+// writeBatch repeats refused writes, so that an import slows to the cluster's pace.
+func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
+	delay, progressTime := minRetryDelay, time.Now()
+	for {
+		refused := batch[:0]
+		for index, response := range l.submitBatch(ctx, batch) {
+			switch {
+			case response.Outcome == request.Applied:
+			case response.Outcome == request.NotApplied && request.IsTransient(response) && time.Since(progressTime) < refusalTimeout:
+				refused = append(refused, batch[index])
+			default:
+				return &LineError{batch[index].lineNumber, client.GetError(response)}
+			}
+		}
+		if len(refused) == 0 {
+			return nil
+		}
+		if len(refused) < len(batch) {
+			delay, progressTime = minRetryDelay, time.Now()
+		}
+		if err := cluster.Sleep(ctx, delay); err != nil {
+			return err
+		}
+		batch, delay = refused, min(2*delay, maxRetryDelay)
+	}
+}
+
+func (l *lane) submitBatch(ctx context.Context, batch []numberedRecord) []*onelogv1.Response {
+	responses := make([]*onelogv1.Response, len(batch))
+	var pending sync.WaitGroup
+	pending.Add(len(batch))
+	done := func(response *onelogv1.Response) {
+		responses[response.Id] = response
+		pending.Done()
+	}
+	for index := range batch {
+		message := l.request.setRecord(&batch[index].record)
+		message.Id = uint64(index)
+		l.store.Submit(ctx, message, done)
+	}
+	pending.Wait()
+	return responses
+}

@@ -1,0 +1,229 @@
+// Package bulk imports and exports records as JSON Lines.
+package bulk
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/dorellpay/onelog/internal/jsonapi"
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// idempotencyVersion is the version of every idempotency record.
+const idempotencyVersion = 1
+
+// record is one line. With an idempotencyKey it is a stored result, and key is
+// its partition key. A number that is 0 is absent.
+type record struct {
+	key, idempotencyKey, value  []byte
+	version, ttlMs, expiresAtMs uint64
+}
+
+// putRequest is a reusable request with one put.
+type putRequest struct {
+	message  *onelogv1.Request
+	imported *onelogv1.Imported
+}
+
+func newPutRequest() putRequest {
+	return putRequest{&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, &onelogv1.Imported{}}
+}
+
+// setRecord returns the request that writes r. It is valid until the next call.
+func (p putRequest) setRecord(r *record) *onelogv1.Request {
+	operation := p.message.Operations[0]
+	operation.Key, operation.Value, operation.TtlMs, operation.ExpiresAtMs = r.key, r.value, r.ttlMs, r.expiresAtMs
+	operation.Imported = nil
+	if r.version != 0 {
+		operation.Imported, p.imported.Version, p.imported.IdempotencyKey = p.imported, r.version, r.idempotencyKey
+	}
+	return p.message
+}
+
+// appendLine appends the line of a record that has no relative TTL.
+func appendLine(line []byte, r *record) []byte {
+	line = appendBytesField(append(line, '{'), "key", r.key)
+	if r.idempotencyKey != nil {
+		line = appendBytesField(append(line, ','), "idempotency_key", r.idempotencyKey)
+	}
+	line = appendBytesField(append(line, ','), "value", r.value)
+	if r.version != 0 && r.idempotencyKey == nil {
+		line = append(strconv.AppendUint(append(line, `,"version":"`...), r.version, 10), '"')
+	}
+	if r.expiresAtMs != 0 {
+		line = append(line, `,"expires_at":"`...)
+		line = append(time.UnixMilli(int64(r.expiresAtMs)).UTC().AppendFormat(line, time.RFC3339Nano), '"')
+	}
+	return append(line, "}\n"...)
+}
+
+func appendBytesField(line []byte, name string, data []byte) []byte {
+	line = append(append(line, '"'), name...)
+	if !utf8.Valid(data) {
+		return append(base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), data), '"')
+	}
+	// Quoting fails only for invalid UTF-8.
+	line, _ = jsontext.AppendQuote(append(line, `":`...), data)
+	return line
+}
+
+// lineDecoder decodes lines. Its errors never contain a record's value.
+type lineDecoder struct {
+	input   bytes.Buffer
+	decoder jsontext.Decoder
+	request putRequest
+	// arena backs the keys and values of the decoded records.
+	arena []byte
+}
+
+// newLineDecoder returns a decoder for about inputSize bytes of lines.
+func newLineDecoder(inputSize int) *lineDecoder {
+	return &lineDecoder{request: newPutRequest(), arena: make([]byte, 0, inputSize)}
+}
+
+// decodeLine returns a record that the API accepts, and its slot.
+func (d *lineDecoder) decodeLine(line []byte) (record, uint16, error) {
+	r, err := d.decodeObject(line)
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		err = fmt.Errorf("invalid JSON at byte %d: %w", syntaxError.ByteOffset+1, syntaxError.Err)
+	}
+	switch {
+	case err != nil:
+		return record{}, 0, err
+	case r.key == nil:
+		return record{}, 0, errors.New("key or key_base64 is missing")
+	case r.value == nil:
+		return record{}, 0, errors.New("value or value_base64 is missing")
+	case r.ttlMs != 0 && r.expiresAtMs != 0:
+		return record{}, 0, errors.New("ttl and expires_at exclude each other")
+	case r.idempotencyKey != nil && (len(r.idempotencyKey) == 0 || r.version != 0):
+		return record{}, 0, errors.New("idempotency_key must not be empty, and excludes version")
+	case r.idempotencyKey != nil:
+		r.version = idempotencyVersion
+	}
+	slot, failure := request.ValidateContent(d.request.setRecord(&r))
+	return r, slot, convertFailure(failure)
+}
+
+func (d *lineDecoder) decodeObject(line []byte) (r record, err error) {
+	d.input = *bytes.NewBuffer(line)
+	d.decoder.Reset(&d.input)
+	if token, err := d.decoder.ReadToken(); err != nil || token.Kind() != '{' {
+		return r, errors.New(`expected one JSON object per line, such as {"key": "k", "value": "v"}`)
+	}
+	for {
+		token, err := d.decoder.ReadToken()
+		if err != nil {
+			return r, err
+		}
+		if token.Kind() == '}' {
+			break
+		}
+		name := token.String()
+		value, err := d.decoder.ReadValue()
+		if err == nil {
+			err = d.decodeField(&r, name, value)
+		}
+		if err != nil {
+			return r, err
+		}
+	}
+	endOffset := d.decoder.InputOffset()
+	if _, err := d.decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return r, fmt.Errorf("unexpected text after byte %d: expected one JSON object per line, and LF or CRLF line ends", endOffset)
+	}
+	return r, nil
+}
+
+func (d *lineDecoder) decodeField(r *record, name string, value jsontext.Value) (err error) {
+	switch name {
+	case "key", "key_base64":
+		return d.decodeBytes(&r.key, "key", name, value)
+	case "value", "value_base64":
+		return d.decodeBytes(&r.value, "value", name, value)
+	case "idempotency_key", "idempotency_key_base64":
+		return d.decodeBytes(&r.idempotencyKey, "idempotency_key", name, value)
+	case "version":
+		if value.Kind() != 'n' {
+			if r.version, err = strconv.ParseUint(string(d.decodeText(value)), 10, 64); err != nil || r.version == 0 {
+				err = fmt.Errorf("version %.40s is not a positive integer", value)
+			}
+		}
+	case "ttl":
+		if value.Kind() != 'n' {
+			var failure *onelogv1.Error
+			r.ttlMs, failure = jsonapi.ParseDuration(name, string(d.decodeText(value)))
+			err = convertFailure(failure)
+		}
+	case "expires_at":
+		if value.Kind() != 'n' {
+			r.expiresAtMs, err = parseExpiry(string(d.decodeText(value)))
+		}
+	default:
+		err = fmt.Errorf("unknown field %.40q: expected key, key_base64, value, value_base64, ttl, expires_at or version", name)
+	}
+	return err
+}
+
+// decodeBytes decodes the field name, which is textName or its base64 form.
+func (d *lineDecoder) decodeBytes(target *[]byte, textName, name string, value jsontext.Value) (err error) {
+	isText := name == textName
+	switch kind := value.Kind(); {
+	case kind == 'n':
+	case *target != nil:
+		return fmt.Errorf("%s and %[1]s_base64 exclude each other", textName)
+	case isText && (kind == '"' || kind == '0' && !bytes.ContainsAny(value, ".eE")):
+		*target = d.decodeText(value)
+	case isText:
+		return fmt.Errorf("%s is neither a string nor an integer: put it in quotes", name)
+	case kind != '"':
+		return fmt.Errorf("%s is not a string", name)
+	default:
+		if *target, err = base64.StdEncoding.AppendDecode([]byte{}, d.decodeText(value)); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// decodeText returns the content of a string, or the literal of any other value. It is never nil.
+func (d *lineDecoder) decodeText(value jsontext.Value) []byte {
+	start := len(d.arena)
+	if value.Kind() == '"' {
+		// The decoder has validated the string.
+		d.arena, _ = jsontext.AppendUnquote(d.arena, value)
+	} else {
+		d.arena = append(d.arena, value...)
+	}
+	return d.arena[start:len(d.arena):len(d.arena)]
+}
+
+// parseExpiry rounds up to milliseconds, so that nothing expires early.
+func parseExpiry(text string) (uint64, error) {
+	expiry, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, fmt.Errorf("expires_at %.40q is not an RFC 3339 time with a zone, such as 2030-01-31T12:00:00Z", text)
+	}
+	unixMs := expiry.Add(time.Millisecond - 1).UnixMilli()
+	if unixMs <= 0 {
+		// Other stores use such times for "never", and 0 means that here.
+		return 0, fmt.Errorf("expires_at %.40q is not after the start of 1970: omit the field for a record that never expires", text)
+	}
+	return uint64(unixMs), nil
+}
+
+func convertFailure(failure *onelogv1.Error) error {
+	if failure == nil {
+		return nil
+	}
+	return errors.New(failure.Message)
+}
