@@ -75,8 +75,9 @@ type Engine struct {
 
 	mutex  sync.Mutex // Guards the fields below. Never held across I/O.
 	closed bool
-	// generation counts the ingestions.
-	generation uint64
+	// generation grows at the start and at the end of each ingestion, so it is
+	// odd during one. It may be read without the mutex.
+	generation atomic.Uint64
 	iterators  map[*pebble.Iterator]struct{}
 	// previousTables is the state before the ingestion in progress, if any.
 	previousTables *pebble.Iterator
@@ -256,7 +257,6 @@ func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble
 func (e *Engine) setPreviousTables(iterator *pebble.Iterator) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.previousTables = iterator; iterator == nil {
-		e.generation++
-	}
+	e.previousTables = iterator
+	e.generation.Add(1)
 }

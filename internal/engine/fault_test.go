@@ -3,7 +3,9 @@ package engine
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +29,7 @@ func createFlushedDisk(t *testing.T) (*simdisk.Disk, []shardModel) {
 	var models []shardModel
 	var model shardModel
 	for round := range 3 {
-		records := makeRecords(testSpans[0], round*8, 10, 0)
+		records := makeRecords(testSpans[0], round*2, 12+round, 0)
 		model = model.applyRecords(records, 1)
 		require.NoError(t, flushRecords(engine, testSpans[0], records, model))
 		models = append(models, model)
@@ -42,25 +44,39 @@ func openExisting(device *simdisk.Disk, log *callbackLog) (*Engine, error) {
 	return Open(options)
 }
 
-// readDamagedDisk reads the first shard by scan and by lookups.
-func readDamagedDisk(t *testing.T, device *simdisk.Disk) (shardModel, error) {
+// lookUpModel checks that each lookup returns an error or the expected record.
+func lookUpModel(t *testing.T, engine *Engine, models []shardModel, isLikely bool) error {
+	state, err := engine.LoadState(testSpans[0])
+	if err != nil {
+		return err
+	}
+	require.NotNil(t, state)
+	reader, err := engine.NewReader()
+	if err != nil {
+		return err
+	}
+	// Descending order reaches the newest table, and the keys that it overwrites, first.
+	records := models[state.Index-1].records
+	for _, key := range slices.Backward(slices.Sorted(maps.Keys(records))) {
+		value, err := reader.findValue([]byte(key), isLikely)
+		if err != nil {
+			return engine.checkError(err)
+		}
+		require.Equal(t, records[key], string(value), "key %q", key)
+	}
+	return nil
+}
+
+// readDamagedDisk reads the first shard by lookups and by a scan.
+func readDamagedDisk(t *testing.T, device *simdisk.Disk, models []shardModel, isLikely bool) (model shardModel, _ error) {
 	log := &callbackLog{}
 	engine, err := openExisting(device, log)
 	if err != nil {
-		return shardModel{}, err
+		return model, err
 	}
 	defer engine.Close()
-	model, err := readModel(engine, testSpans[0])
-	if err == nil {
-		var reader *Reader
-		reader, err = engine.NewReader()
-		for key, expected := range model.records {
-			var value []byte
-			if err == nil {
-				value, err = reader.Get([]byte(key))
-			}
-			require.True(t, err != nil || expected == string(value), "key %q", key)
-		}
+	if err = lookUpModel(t, engine, models, isLikely); err == nil {
+		model, err = readModel(engine, testSpans[0])
 	}
 	if err != nil {
 		synctest.Wait()
@@ -80,7 +96,7 @@ func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 			for offset := int64(0); offset < file.Size; offset += 1 + random.Int64N(1+file.Size/200) {
 				device := original.Clone()
 				require.NoError(t, device.FlipBit(file.Path, offset*8+random.Int64N(8)))
-				model, err := readDamagedDisk(t, device)
+				model, err := readDamagedDisk(t, device, models, random.IntN(2) == 0)
 				switch {
 				case err != nil:
 					require.ErrorIs(t, err, disk.ErrCorrupt, "%s offset %d", file.Path, offset)
@@ -95,6 +111,20 @@ func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 			require.True(t, file.Size == 0 || detectedCount > 0, file.Path)
 		}
 	})
+}
+
+func TestWalk_ReturnsErrCorruptWhenBlockIsDamaged(t *testing.T) {
+	device, _ := createFlushedDisk(t)
+	files := device.ListFiles()
+	require.NoError(t, device.FlipBit(files[slices.IndexFunc(files, func(file simdisk.FileSize) bool { return isTable(file.Path) })].Path, 8*800))
+	engine, err := openExisting(device, &callbackLog{})
+	require.NoError(t, err)
+	defer engine.Close()
+	view, err := engine.NewView(testSpans[0].Start, testSpans[0].End, makeTable(makeRecords(testSpans[0], 99, 1, 0)))
+	require.NoError(t, err)
+	records, err := collectRecords(view, 0)
+	require.ErrorIs(t, err, disk.ErrCorrupt)
+	require.NotContains(t, records, string(makeKey(testSpans[0], 99)))
 }
 
 func TestOpen_ReturnsErrCorruptWhenFileIsMissing(t *testing.T) {

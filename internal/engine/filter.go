@@ -109,6 +109,7 @@ func (e *Engine) runFilterBuilder() {
 // considerFilter builds a filter if the misses have paid for it, and sets the
 // number of misses before the next call.
 func (e *Engine) considerFilter(shard *shard) error {
+	shard.hasMisses.Store(true)
 	shard.missBudget.Store(e.tuning.MinMissCount)
 	storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
 	if err != nil {

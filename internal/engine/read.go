@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,7 +37,7 @@ func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) 
 		return pinnedIterator{}, err
 	}
 	e.iterators[iterator] = struct{}{}
-	return pinnedIterator{e, iterator, e.generation}, nil
+	return pinnedIterator{e, iterator, e.generation.Load()}, nil
 }
 
 func (p *pinnedIterator) beginCall() error {
@@ -68,7 +69,6 @@ type Reader struct{ pinnedIterator }
 
 // NewReader returns a reader, which the caller closes. It does no I/O.
 func (e *Engine) NewReader() (*Reader, error) {
-	// DB.Get would skip the Bloom filters of the last level.
 	pinned, err := e.pinTables(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, err
@@ -86,12 +86,37 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	if !r.engine.checkFilter(shard, key, r.generation) {
 		return nil, nil
 	}
-	if !r.iterator.SeekPrefixGE(key) {
+	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
+	if value == nil && err == nil {
 		r.engine.countMiss(shard)
-		return nil, r.engine.checkError(r.iterator.Error())
+	}
+	return value, r.engine.checkError(err)
+}
+
+// findValue chooses between Pebble's two lookups. DB.Get stops at the newest
+// version but skips the Bloom filters of the last level, so it suits a key that
+// is likely to exist. It reads the current tables, which equal the reader's if
+// no ingestion has overlapped the reader's lifetime. The iterator uses every
+// filter, but reads a block of each table that has a version of the key.
+func (r *Reader) findValue(key []byte, isLikely bool) ([]byte, error) {
+	e := r.engine
+	if isLikely && r.generation%2 == 0 && r.generation == e.generation.Load() {
+		value, closer, err := e.db.Get(key)
+		if err == nil {
+			value = bytes.Clone(value)
+			err = closer.Close()
+		} else if errors.Is(err, pebble.ErrNotFound) {
+			err = nil
+		}
+		if r.generation == e.generation.Load() {
+			return value, err
+		}
+	}
+	if !r.iterator.SeekPrefixGE(key) {
+		return nil, r.iterator.Error()
 	}
 	value, err := r.iterator.ValueAndErr()
-	return bytes.Clone(value), r.engine.checkError(err)
+	return bytes.Clone(value), err
 }
 
 // View is a key range of the tables at its creation, overlaid with frozen

@@ -26,6 +26,8 @@ type shard struct {
 	// missCount, which only that function uses, sums them since the last scan.
 	missBudget atomic.Int64
 	missCount  int64
+	// hasMisses is set by the first considerFilter.
+	hasMisses atomic.Bool
 
 	// lock serializes the flushes, installations and rewrite chunks of the
 	// span, and guards the fields below.
