@@ -76,7 +76,7 @@ func (s *memoryStore) Do(_ context.Context, request *onelogv1.Request) *onelogv1
 }
 
 func (s *memoryStore) executeOnce(request *onelogv1.Request) *onelogv1.Response {
-	identity := fmt.Sprint(request.Session.GetClientId(), request.Session.GetSequence(), request.Idempotency.GetKey())
+	identity := fmt.Sprint(request.Session.GetClientId(), request.Session.GetSequence(), string(request.Idempotency.GetKey()))
 	if response := s.responses[identity]; response != nil && s.defect != skipsDeduplication {
 		return response
 	}

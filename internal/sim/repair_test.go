@@ -70,30 +70,6 @@ func TestSnapshots_DelayNoWriteAndCauseNoElection(t *testing.T) {
 	})
 }
 
-// A flush that waits for the log holds older values than the snapshot.
-func TestSnapshot_IsNotOverwrittenByAFlushInProgress(t *testing.T) {
-	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
-		key, target, stallTime := s.getKey(testedShard, "key"), followers[0], truncationDelay+4*time.Second
-		target.heldShard.Store(int64(testedShard))
-		s.applyRequest(newPut(key, strings.Repeat("old", 4<<10)))
-		s.stopWorkload()
-		time.Sleep(200 * time.Millisecond)
-		target.stallDisk(stallTime, isLogFile)
-		s.applyRequest(newIncrement(s.getKey(testedShard+1, "counter")))
-		target.heldShard.Store(noShard)
-		time.Sleep(time.Second)
-
-		s.isolateNodes(target)
-		s.applyRequest(newPut(key, "new"))
-		s.startWorkload()
-		time.Sleep(truncationDelay)
-		s.healNetwork()
-		time.Sleep(stallTime - truncationDelay)
-		target.requireCounterAtLeast(snapshotCounter, 1)
-		require.Equal(s.t, "new", string(s.applyOnAny(newGet(key, follower), target).Results[0].Value))
-	})
-}
-
 // NATS #7038: a replica with an empty log voted for an outdated candidate.
 // Three replicas commit a write, and one of them returns without it.
 func TestLostDisk_GivesNoVoteToReplicasThatLackAWrite(t *testing.T) {

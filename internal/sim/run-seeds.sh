@@ -26,10 +26,10 @@ run_seed() {
 	local log=$output_directory/$1.log
 	if GOMAXPROCS=1 "$output_directory/sim.test" -test.run "$TEST" -sim.seed "$1" -sim.stream \
 		-sim.watchdog "${WATCHDOG:-2m}" -sim.output "$output_directory" >"$log" 2>&1; then
-		grep '^counter ' "$log" >>"$output_directory/counters" || true
+		grep '^counter ' "$log" | grep -v _latency_ >>"$output_directory/counters" || true
 		rm "$log"
 	else
-		echo "seed $1 failed: $(grep -m1 -E 'VIOLATION|^panic|^fatal|DATA RACE|Error:|_test.go:[0-9]+: .' "$log" | cut -c1-240)" |
+		echo "seed $1 failed: $(grep -m1 -E 'VIOLATION|^panic|^fatal|DATA RACE|checked, [1-9]|_test.go:[0-9]+: .' "$log" | cut -c1-240)" |
 			tee -a "$output_directory/failures"
 	fi
 }

@@ -30,9 +30,12 @@ const (
 )
 
 // runScenario passes the leader of testedShard and the other nodes to scenario.
-func runScenario(t *testing.T, options options, scenario func(s *simulation, leader *simNode, followers []*simNode)) result {
+func runScenario(t *testing.T, options options, scenario func(s *simulation, leader *simNode, followers []*simNode)) {
+	if testing.Short() {
+		t.Skip("-short runs only the random schedules and the crash points")
+	}
 	t.Parallel()
-	return runSimulation(t, options, func(s *simulation) {
+	runSimulation(t, options, func(s *simulation) {
 		time.Sleep(time.Second)
 		leader := s.waitUntilBalanced().leaders[testedShard]
 		scenario(s, leader, s.getOtherNodes(leader))

@@ -263,9 +263,9 @@ func (s *simulation) waitUntil(timeout time.Duration, description string, check 
 	return time.Since(startTime)
 }
 
-func (s *simulation) waitUntilHealthy() time.Duration {
+func (s *simulation) waitUntilHealthy() {
 	s.t.Helper()
-	return s.waitUntil(recoveryTimeout, "a healthy cluster", s.checkHealth)
+	s.waitUntil(recoveryTimeout, "a healthy cluster", s.checkHealth)
 }
 
 // healAll ends every fault and starts every node.
