@@ -1,0 +1,65 @@
+# What the simulation found
+
+Five bugs, all fixed. Each has a test in `internal/sim`. None broke linearizability or exactly-once; two expired records early, and three left a shard
+unavailable. The schedule of a seed changed as faults were added, so old seed numbers do not reproduce them.
+
+## 1. Two clock jumps in turn moved shard time by a day
+
+Seen in 1 of the first 200 seeds: every session was refused as expired. A peer's clock estimate was the highest sample of the last 2 to 4 s, and stayed for ever
+while the peer was down. One node's clock was a day ahead for 80 ms, another's a second later, and the two formed a majority of three voters. Shard time never
+goes back, so every TTL and idempotency record of the shard had expired.
+
+Fix: a sample more than 10 s below the estimate replaces it at once, and a down peer's outlying estimate is replaced by the median.
+Test: `TestClockJumps_OfTwoNodesInTurnExpireNothing`.
+
+## 2. With two known clocks, the slow one won
+
+Seen in 2 of 1,000 seeds, with three replicas of which one was down or removed. The lower median of two clocks followed the one that had jumped back. Shard time
+stalled, so new TTLs started in the past and ended early, and clients built expired sessions from the reported cluster time.
+
+Discarding a clock that is behind shard time does not work for an idle shard. Fix: when the middle clocks disagree, the clocks of nodes outside the shard decide.
+Without any, the node refuses requests, is not ready, and says why. Test: `TestClockJump_ExpiresNothingEarlyWhenOnlyTwoClocksAreKnown`.
+
+## 3. A shard that could not flush served no reads after an election
+
+Seen in 1 of 8 runs of the held-flush scenario. Throttled followers dropped every append, including the new leader's first entry, without which it serves no read.
+
+Fix: a throttled follower that is not lagging accepts the start of a new term. Test: `TestThrottledShard_ServesReadsAfterALeaderChange`.
+
+## 4. A restart undid a removal
+
+Seen in 2 of 800 seeds with one replica per shard, and then scripted with three. The commit index is stored only with a later entry, and an idle shard has none. After
+a restart the replicas used the old voters, one of which the controller had erased. With three replicas one more node down stopped the shard; with one it never
+recovered.
+
+Fix: a membership change returns only after one more entry has committed. Test: `TestRemoval_OnAnIdleShardSurvivesPowerLossOnAllNodes`.
+
+Remaining: the controller can also learn of the removal from a status poll in the one commit latency before that entry, and erase at once.
+
+## 5. The old-disk check deadlocked on an outdated membership
+
+Seen in 1 of 800 seeds, with five replicas. A voter of the metadata group had missed the promotion of a rebuilt replica, and then two other disks were wiped. By its
+own membership it had reached two of four voters, so it stayed inactive, and could neither learn the new membership nor give the third vote. The wiped nodes
+need the metadata group to rejoin.
+
+Fix: a node that sends pre-votes or appends to an inactive replica replaces a missing voter in its check.
+Test: `TestOutdatedMembership_DoesNotKeepAVoterOutOfAnElection`.
+
+Remaining: a replica that missed a removal still counts the removed voter, so it waits for one more node than the current majority needs.
+
+## In the simulation itself
+
+One seed in 1,500 hung. A simulated Write failed while the same connection's Read still waited for data in transit, and gRPC retried new streams in a loop
+that stopped simulated time. A reset now follows the data.
+
+## Runs
+
+| Seeds | Faults added before the run | Failures |
+|---|---|---|
+| 200 | the first 22 kinds, and rollback | bug 1 |
+| 1,000 | | bug 2, twice |
+| 700 | drains, slow workers, read and directory latency | none |
+| 300 | small engine sizes, expiring records | none |
+| 900 | reads from every node, 1 replica, 7 nodes | none |
+| 800 | rapid faults, flushes held for the whole run | bug 4 twice, bug 5 |
+| 1,500 | | the hang above |

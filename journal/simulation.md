@@ -1,0 +1,74 @@
+# Simulation
+
+SIGKILL keeps the page cache, so tests on real processes say nothing about where the syncs are. They also cover few interleavings per minute. The
+simulation (`internal/sim`) runs production nodes, controllers and clients on an in-memory disk and network, in one `testing/synctest` bubble.
+[simulation-findings.md](simulation-findings.md) lists the bugs that it found.
+
+## Decisions
+
+**A synctest bubble, not a deterministic scheduler.** Full determinism would need Pebble, gRPC and the Raft library to run on our own scheduler and random
+sources. A bubble runs them unchanged. The price is that a seed fixes the inputs and not the interleaving. Three runs each of seeds 1 to 3 on one thread had the
+same fault kinds and durations every time. Seed 2 hit other nodes, because half of the faults aim at a current leader. Operation counts varied by up to 7%. So a
+failure prints its logs and history, and each bug became a scripted test that fails without its fix.
+
+**Our own disk, not Pebble's `MemFS`.** The log store needs direct writes, and the tests need a capacity, failed syncs that lose their pages, and a process
+crash that leaves data cached but unsynced. `simdisk` keeps the old contents of dirty sectors only, and clones by copy on write.
+
+**A crashed process runs on, on a copy of the disk.** Goroutines cannot be killed. Failing all its I/O would test error paths that a real crash never runs, and
+a retry loop would stop simulated time. So the process loses the network, the next one gets a clone of the disk, and the old one shuts down unobserved.
+
+**Disk operations take simulated time.** Without that, no crash falls between a write and its sync. The first version delayed only syncs of the log and of
+sstables, because I expected Pebble's mutexes to stop simulated time elsewhere. That guess was mostly wrong: the only exception needed is table reads outside
+iterators, which Pebble can make under its mutex during an excise. The harness recognizes those by the call stack, which costs 8% of the CPU.
+
+**Histories stay cheap by construction.** Porcupine is exponential in concurrent calls, and an unknown write is concurrent with all later ones. Four workers
+share a partition key, which is replaced after 120 calls or 3 unknown writes. The model is deterministic: a version that no response has revealed is bound at its
+first observation. No check has timed out.
+
+**Damage stays within the promises.** Wiped, corrupted and rolled-back stores and removed replicas together stay below half of a shard's replicas, until the
+cluster has been seen healthy. A rollback overlaps no other fault. Any other node that reports damage or changes its store fails the run. That check caught
+missing syncs more often than the history did: repair hides a lost write on a minority.
+
+## Can the checks fail?
+
+Nearly everything passed at the first run, so I injected bugs with `go test -overlay`, and ran 30 or 60 seeds and the scripted scenarios on each.
+
+| Injected bug | Seeds that failed | Caught by | A scenario fails |
+|---|---|---|---|
+| Acknowledge before the sync | 5 of 30 | linearizability, false damage | yes |
+| No log sync | 18 of 30 | false damage | yes |
+| No directory sync for a new segment | 19 of 30 | false damage | yes |
+| Flushed index ahead of its data | 10 of 30 | replica checksums, false damage | yes |
+| Truncation past the flushed index | 0 of 60 | | yes: held flush |
+| No session deduplication | 30 of 30 | linearizability, sums, retries | yes |
+| Sessions not flushed | 10 of 30 | retries, linearizability | yes |
+| Read without leadership confirmation | 1 of 60 | linearizability | yes: two of five |
+| Follower read before its read index | 30 of 30 | linearizability | yes |
+| Reads before catching up | 0 of 60 | | yes |
+| No comparison of log positions | 0 of 60 | | yes: old disk |
+| Shard time from the leader's clock | 3 of 30 | expiry, progress | yes |
+| Table read used after a later flush | 4 of 60 | linearizability, sums | yes, added for it |
+| Snapshot installed during a flush | 0 of 60 | | yes, added for it |
+| Vote not stored | 0 of 60 | | yes, added for it |
+| Flush without waiting for the log's sync | 0 of 60 | | no |
+
+Random schedules alone missed six of the sixteen, so a count of passing seeds proves less than it suggests. The unconfirmed read was at 0 of 30 until the workload
+got a client that reads from every node and keeps the oldest answer. The last row is probably harmless, because recovery resets a log that is behind the tables.
+
+Two scenarios were wrong at first. The full-disk test expected an error, but the node freed log segments and carried on; now another writer takes every freed
+byte. The snapshot test saw 100 to 109 ms in 7 of 30 seeds, at the follower's crash and not during a transfer: its 32 KiB values exceeded a 64 KiB memtable budget.
+With a budget that fits them, and the same limit, 30 of 30 pass.
+
+## Cost
+
+A seed takes about 1.5 s of CPU for 15 to 25 simulated seconds and 2,800 checked operations (shared machine; the profile is flat). The package takes 54 s on two
+cores, and 187 s on eight under the race detector. By default it tests one crash point in 16. All of them are about 490 for each crash mode: bootstrap 158,
+recovery 41, snapshot installation 17, replica removal 37, store erasure and rebuild 241.
+
+## Not covered
+
+- CPU takes no simulated time. Latency limits show blocking and timeouts, not contention, and memory is not measured.
+- A pause stops a node's I/O, but its timers run. Only real processes test SIGSTOP.
+- TLS, HTTP, backup and restore, and adding or removing a node.
+- A torn sector holds old or new data, never garbage, and a sync never reports a false success.
+- A flipped bit in the last log frame looks like a torn write. Only a peer that has stored that frame's position detects it.
