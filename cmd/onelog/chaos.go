@@ -29,7 +29,7 @@ record and check, while you inject faults into an existing test cluster. It must
 within --recovery-timeout after --duration. The keys "{history-*" and "probe-*" remain in it.
 
 The exit status is 0 only without violations. A check that times out is a violation.`,
-		Example: "  onelog chaos --duration 2m --seed 7\n  onelog chaos --endpoints node1:7401,node2:7401 --duration 10m",
+		Example: "  onelog chaos --duration 2m --seed 7\n  onelog chaos --endpoints node1.example.com:7401 --duration 10m",
 		Args:    cobra.NoArgs,
 	}
 	flags, set := addClientFlags(command), command.Flags()

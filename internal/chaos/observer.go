@@ -158,12 +158,14 @@ func (o *observer) waitForRecovery(ctx context.Context) error {
 func (o *observer) finishChecks(ctx context.Context) error {
 	o.stopProbes()
 	o.stopWorkload()
-	finishErr := o.waitUntil(ctx, checkProgress, o.recoveryTimeout, o.workload.Finish)
+	if err := o.waitUntil(ctx, checkProgress, o.recoveryTimeout, o.workload.Finish); err != nil {
+		return err
+	}
 	var shardIDs []uint32
 	for shardID := range o.admin.GetTopology().Shards {
 		shardIDs = append(shardIDs, uint32(shardID))
 	}
-	return errors.Join(finishErr, o.waitUntil(ctx, checkProgress, o.recoveryTimeout, func(ctx context.Context) error {
+	return o.waitUntil(ctx, checkProgress, o.recoveryTimeout, func(ctx context.Context) error {
 		verifications, err := o.admin.VerifyShards(ctx, shardIDs, func(int, int) {})
 		for _, verification := range verifications {
 			switch verification.Verdict {
@@ -178,7 +180,7 @@ func (o *observer) finishChecks(ctx context.Context) error {
 			shardIDs = slices.DeleteFunc(shardIDs, func(shardID uint32) bool { return shardID == verification.ShardID })
 		}
 		return err
-	}))
+	})
 }
 
 // checkHistory runs after finishChecks. The error concerns only the output files.

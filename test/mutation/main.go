@@ -166,10 +166,10 @@ func writeOverlay(current mutation, moduleRoot, directory string) error {
 	return errors.Join(err, os.WriteFile(filepath.Join(directory, "overlay.json"), encoded, 0o644))
 }
 
-// runTest returns an error unless the test compiled and started.
+// runTest returns an error unless the test compiled, started and ended.
 func runTest(ctx context.Context, directory string, test testName) (output string, hasFailed bool, err error) {
 	pattern := "^" + strings.ReplaceAll(test.name, "/", "$/^") + "$"
-	command := exec.CommandContext(ctx, "go", "test", "-v", "-count=1", "-failfast", "-vet=off", "-run", pattern, "./"+test.directory)
+	command := exec.CommandContext(ctx, "go", "test", "-v", "-count=1", "-failfast", "-vet=off", "-timeout=3m", "-run", pattern, "./"+test.directory)
 	// GOFLAGS also reaches the tests that build the server. A failed test's files go to directory.
 	command.Env = append(os.Environ(), "TMPDIR="+directory, "RAPID_NOFAILFILE=true",
 		"GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+filepath.Join(directory, "overlay.json"))
@@ -180,6 +180,9 @@ func runTest(ctx context.Context, directory string, test testName) (output strin
 	}
 	if !strings.Contains(output, "=== RUN   "+test.name+"\n") || strings.Contains(output, "\t# github.com/") {
 		return output, false, errors.New("the test does not exist, or it or the server does not compile")
+	}
+	if strings.Contains(output, "panic: test timed out") {
+		return output, false, errors.New("the test timed out, which is not a detection")
 	}
 	return output, runErr != nil, nil
 }

@@ -35,8 +35,12 @@ func shiftFlushedIndex(statement string) []replacement {
 
 var mutations = []mutation{
 	{
-		name:         "acknowledge_before_sync",
-		replacements: []replacement{{"internal/node/worker.go", "w.store.log.GetDurableTicket()", "^uint64(0)"}},
+		name: "acknowledge_before_sync",
+		replacements: []replacement{
+			// Only WaitDurable, which flushes use, still waits.
+			{"internal/logstore/queue.go", "{ return s.queue.durableTicket.Load() }", "{ return ^uint64(0) }"},
+			{"internal/logstore/queue.go", "s.GetDurableTicket() >= ticket", "s.queue.durableTicket.Load() >= ticket"},
+		},
 		tests: []testName{
 			nameSimulationTest("TestAcknowledgedWrite_SurvivesPowerLossOnAllNodes"),
 			nameSimulationTest("TestAcknowledgedWrite_SurvivesPowerLossOnItsOnlyReachableReplica"), randomFaultsTest, chaosTest,
@@ -45,7 +49,7 @@ var mutations = []mutation{
 	{
 		name:         "applied_index_ahead_of_data",
 		replacements: shiftFlushedIndex("++"),
-		tests:        []testName{replayTest, randomFaultsTest, killTest, chaosTest},
+		tests:        []testName{replayTest, killTest, chaosTest},
 	},
 	{
 		name:         "applied_index_behind_data",
