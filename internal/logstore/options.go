@@ -32,7 +32,8 @@ type Options struct {
 	// SegmentSize is lowered to an eighth of ReplayBudget, because the age of an
 	// entry is known only to a segment. A large record extends its segment.
 	SegmentSize int64
-	// ReplayBudget is the age, in log bytes, at which unflushed entries are moved aside.
+	// ReplayBudget bounds the moved files plus the age, in log bytes, of the oldest
+	// other unflushed entry. Older entries are moved aside.
 	ReplayBudget int64
 	// RetentionBudget is the size of the log, whose flushed entries serve lagging
 	// followers. The log keeps ReplayBudget bytes of full segments in any case.

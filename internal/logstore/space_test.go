@@ -147,6 +147,22 @@ func TestStore_StaysWithinBudgetsWhileOneShardCannotFlush(t *testing.T) {
 	})
 }
 
+func TestStore_CountsMovedFilesTowardReplayBudget(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		const heldShard, busyShard = 1, 2
+		for step := range 4 * testReplayBudget / testSegmentSize {
+			if step < 8 {
+				h.append(heldShard, 0, testSegmentSize/3)
+			}
+			h.writeFlushed(busyShard, testSegmentSize/2)
+			synctest.Wait()
+			require.LessOrEqual(t, h.store.GetStats().ReplayBytes, int64(testReplayBudget), "step %d", step)
+		}
+		require.Greater(t, h.store.GetStats().MovedBytes, uint64(2*testSegmentSize))
+		h.restart(simdisk.PowerLoss)
+	})
+}
+
 func TestOpen_IgnoresMovedEntriesOverwrittenInDroppedSegment(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		// Shard 2 keeps the moved file, with the old entries of shard 1, on disk.

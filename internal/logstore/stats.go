@@ -25,7 +25,7 @@ func (s *Store) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.counters
-	stats.PinningShards = s.index.findShardsOlderThan(s.options.ReplayBudget)
+	stats.PinningShards = s.index.findShardsOlderThan(s.getMaxUnflushedAge())
 	stats.ReplayBytes = s.index.getMovedSize()
 	stats.SizeBytes = s.spareBytes + stats.ReplayBytes
 	for _, retained := range s.index.segments {
@@ -38,12 +38,12 @@ func (s *Store) GetStats() Stats {
 }
 
 // GetFlushCandidates returns the shards with unflushed entries that are older
-// than 3/4 of the replay budget or were moved aside, oldest first. While the
+// than 3/4 of the age limit or were moved aside, oldest first. While the
 // disk is full, it returns every shard whose flush can free a segment.
 func (s *Store) GetFlushCandidates() []uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	age := s.options.ReplayBudget / 4 * 3
+	age := s.getMaxUnflushedAge() / 4 * 3
 	if s.maintainer.getSpaceError() != nil {
 		age = min(age, s.index.getActiveSegment().dataSize)
 	}

@@ -28,6 +28,13 @@ func (s *Store) getMinLogOffset() int64 {
 	return s.index.getActiveSegment().logOffset - max(budget, s.options.ReplayBudget)
 }
 
+// getMaxUnflushedAge returns the age at which unflushed entries are moved aside.
+// A replay reads the moved files too, so they take from the budget. The minimum
+// leaves the other shards time to flush.
+func (s *Store) getMaxUnflushedAge() int64 {
+	return max(s.options.ReplayBudget-s.index.getMovedSize(), s.options.ReplayBudget/3)
+}
+
 // dropSegments removes the flushed segments beyond the retention budget from the
 // index and the control, and more of them while the disk is short of space.
 func (m *maintainer) dropSegments() error {
@@ -136,7 +143,7 @@ func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSou
 	defer s.mutex.Unlock()
 	nextLogOffset := s.index.getActiveSegment().logOffset + s.options.SegmentSize
 	pinned = s.index.findPinnedSegment()
-	if pinned == nil || !m.canDrop(pinned) || nextLogOffset-pinned.logOffset <= s.options.ReplayBudget {
+	if pinned == nil || !m.canDrop(pinned) || nextLogOffset-pinned.logOffset <= s.getMaxUnflushedAge() {
 		return nil, nil, nil
 	}
 	// A moved file lacks a shard only if its flushed index is lower than before a restart.
