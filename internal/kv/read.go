@@ -2,8 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/memtable"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -64,6 +66,36 @@ func (t *Task) GetScanBounds() (lower, upper []byte) {
 	return lower, upper
 }
 
+func (t *Task) getScanLimit() int { return cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit) }
+
+// CapturePage copies the unflushed records of [lower, upper) that the page of a
+// scan at time now can reach. Its cost depends on the page, not on the memtables.
+func (s *State) CapturePage(task *Task, lower, upper []byte, now uint64) *memtable.Table {
+	page := memtable.New()
+	for _, table := range [...]*memtable.Table{s.active, s.frozen} {
+		if table == nil {
+			break
+		}
+		// Live records that overfill a page end it, whatever the other sources hold.
+		liveCount, liveBytes := 0, 0
+		for key, encoded := range table.Ascend(lower) {
+			if bytes.Compare(key, upper) >= 0 || liveCount > task.getScanLimit() || liveBytes > maxResultBytes {
+				break
+			}
+			if table == s.frozen {
+				if _, isReplaced := s.active.Get(key); isReplaced {
+					continue
+				}
+			}
+			page.Put(key, encoded)
+			if record, err := keyspace.DecodeRecord(encoded); err == nil && record.Version != 0 && !record.IsExpired(max(now, s.shardTime)) {
+				liveCount, liveBytes = liveCount+1, liveBytes+len(key)+len(record.Value)
+			}
+		}
+	}
+	return page
+}
+
 // RecordWalker visits the live records of a key range in order.
 type RecordWalker interface {
 	Walk(shardTime uint64, visit func(key, record []byte) bool) error
@@ -72,10 +104,7 @@ type RecordWalker interface {
 // ScanRecords reads one page from a view of GetScanBounds that was taken at
 // shardTime. It runs outside the worker.
 func (t *Task) ScanRecords(view RecordWalker, shardTime, now uint64) (*onelogv1.Response, ReadStatus, error) {
-	limit := int(t.Request.Scan.Limit)
-	if limit == 0 {
-		limit = defaultScanLimit
-	}
+	limit := t.getScanLimit()
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
 	status, pageBytes := ReadDone, 0
 	var decodeError error

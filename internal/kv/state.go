@@ -91,7 +91,7 @@ func (s *State) Export() *nodev1.AppliedState {
 // FreezeMemtable starts a new memtable and returns the old one, which stays
 // readable until DropFrozen. At most one table is frozen.
 func (s *State) FreezeMemtable() *memtable.Table {
-	s.frozen, s.active = s.active, memtable.New()
+	s.frozen, s.active = s.active, s.active.NewSuccessor()
 	return s.frozen
 }
 
@@ -101,10 +101,10 @@ func (s *State) DropFrozen() {
 	s.generation++
 }
 
-// CaptureMemtables returns immutable memtables, newest first, that hold the
-// unflushed records of [lower, upper).
-func (s *State) CaptureMemtables(lower, upper []byte) []*memtable.Table {
-	tables := []*memtable.Table{s.active.CloneRange(lower, upper)}
+// CaptureMemtables returns immutable memtables, newest first, that hold all
+// unflushed records.
+func (s *State) CaptureMemtables() []*memtable.Table {
+	tables := []*memtable.Table{s.active.Clone()}
 	if s.frozen != nil {
 		tables = append(tables, s.frozen)
 	}

@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -22,17 +23,22 @@ type sortItem struct {
 
 // NewCursor sorts the keys in [lower, upper) and returns a cursor at the lowest.
 func (t *Table) NewCursor(lower, upper []byte) *Cursor {
+	isInRange := func(key []byte) bool { return bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0 }
+	return &Cursor{table: t, items: t.sortKeys(isInRange)}
+}
+
+func (t *Table) sortKeys(isIncluded func(key []byte) bool) []sortItem {
 	items := make([]sortItem, 0, t.count)
 	for _, slot := range t.slots {
 		if slot == 0 {
 			continue
 		}
-		if key := getKey(t.getEntry(uint32(slot))); isInRange(key, lower, upper) {
+		if key := getKey(t.getEntry(uint32(slot))); isIncluded(key) {
 			items = append(items, sortItem{getDigit(key, 0), uint32(slot), uint32(len(key))})
 		}
 	}
 	t.sortItems(items, 0)
-	return &Cursor{table: t, items: items}
+	return items
 }
 
 // GetCount returns the number of remaining keys, including the current one.

@@ -38,6 +38,11 @@ type Table struct {
 	count     int
 	chunkSize int // Sum of the chunks' capacities.
 	tail      int // Index of the chunk that receives small entries.
+
+	// index is nil until Ascend needs it. It holds the references in key order,
+	// in blocks that are not empty unless the table is.
+	index     [][]uint32
+	isScanned bool
 }
 
 // New returns an empty table.
@@ -65,7 +70,8 @@ func (t *Table) Put(key, value []byte) {
 	}
 	hash := t.hashKey(key)
 	index, entry := t.findEntry(key, hash)
-	if entry == nil {
+	isNew := entry == nil
+	if isNew {
 		t.count++
 	} else if capacity := getCapacity(entry); len(value) <= capacity {
 		setValue(entry, len(key), value, capacity)
@@ -80,9 +86,13 @@ func (t *Table) Put(key, value []byte) {
 	copy(entry[headerSize:], key)
 	setValue(entry, len(key), value, size-headerSize-len(key))
 	t.slots[index] = uint64(hash)<<32 | uint64(reference)
+	if t.index != nil {
+		t.updateIndex(key, reference, isNew)
+	}
 }
 
-// GetSize returns the bytes of memory that the table holds.
+// GetSize returns the bytes of memory that the table holds. It leaves out the
+// index, at most 8 bytes per key, which Ascend may build concurrently.
 func (t *Table) GetSize() int { return t.chunkSize + len(t.slots)*slotSize }
 
 // GetCount returns the number of keys, including tombstones.
@@ -91,31 +101,12 @@ func (t *Table) GetCount() int { return t.count }
 // Clone returns an independent copy.
 func (t *Table) Clone() *Table {
 	clone := *t
-	clone.slots = slices.Clone(t.slots)
+	clone.slots, clone.index = slices.Clone(t.slots), nil
 	clone.chunks = make([][]byte, len(t.chunks))
 	for i, chunk := range t.chunks {
 		clone.chunks[i] = append(make([]byte, 0, cap(chunk)), chunk...)
 	}
 	return &clone
-}
-
-// CloneRange returns an independent copy of the keys in [lower, upper).
-func (t *Table) CloneRange(lower, upper []byte) *Table {
-	clone := New()
-	for _, slot := range t.slots {
-		if slot == 0 {
-			continue
-		}
-		entry := t.getEntry(uint32(slot))
-		if key := getKey(entry); isInRange(key, lower, upper) {
-			clone.Put(key, getValue(entry))
-		}
-	}
-	return clone
-}
-
-func isInRange(key, lower, upper []byte) bool {
-	return bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0
 }
 
 func (t *Table) hashKey(key []byte) uint32 {

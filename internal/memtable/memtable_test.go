@@ -60,10 +60,8 @@ func TestTable_MatchesMapModel(t *testing.T) {
 			"range": func(t *rapid.T) {
 				lower, upper := keyGenerator.Draw(t, "lower"), keyGenerator.Draw(t, "upper")
 				requireContent(t, model, table, lower, upper)
-				expected := maps.Clone(model)
-				maps.DeleteFunc(expected, func(key, _ string) bool { return key < string(lower) || key >= string(upper) })
-				requireContent(t, expected, table.CloneRange(lower, upper), nil, maxKey)
 			},
+			"ascend": func(t *rapid.T) { requireAscending(t, model, table, keyGenerator.Draw(t, "lower")) },
 			"clone": func(*rapid.T) {
 				clone, cloneModel = table, model
 				table, model = table.Clone(), maps.Clone(model)
@@ -116,4 +114,35 @@ func BenchmarkNewCursor(b *testing.B) {
 		table.NewCursor(nil, maxKey)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*table.GetCount()), "ns/key")
+}
+
+func requireAscending(t require.TestingT, model map[string]string, table *Table, lower []byte) {
+	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(key string) bool { return key < string(lower) })
+	for key, value := range table.Ascend(lower) {
+		require.NotEmpty(t, expected)
+		require.Equal(t, expected[0], string(key))
+		require.Equal(t, model[expected[0]], string(value))
+		expected = expected[1:]
+	}
+	require.Empty(t, expected)
+}
+
+func TestAscend_StaysOrderedAcrossBlockSplits(t *testing.T) {
+	table, model, random := New(), map[string]string{}, rand.New(rand.NewPCG(1, 2))
+	for round := range 8 {
+		for range 4 * maxBlockLength {
+			key, value := fmt.Append(nil, random.IntN(4000)), make([]byte, random.IntN(10+10*round))
+			table.Put(key, value)
+			model[string(key)] = string(value)
+		}
+		requireAscending(t, model, table, fmt.Append(nil, round))
+	}
+}
+
+func TestNewSuccessor_IsIndexedOnlyAfterScan(t *testing.T) {
+	table := New()
+	require.Nil(t, table.NewSuccessor().index)
+	table.Ascend(nil)
+	require.NotNil(t, table.NewSuccessor().index)
+	require.Nil(t, table.NewSuccessor().NewSuccessor().index)
 }

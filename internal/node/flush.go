@@ -26,6 +26,10 @@ type usage struct {
 
 func (u usage) exceeds(limit usage) bool { return u.memtable > limit.memtable || u.log > limit.log }
 
+func (u usage) exceedsPercent(limit usage, percent int64) bool {
+	return 100*u.memtable > percent*limit.memtable || 100*u.log > percent*limit.log
+}
+
 // flushState is the flush bookkeeping of one replica.
 type flushState struct {
 	flushedIndex, flushedBytes uint64
@@ -78,8 +82,8 @@ func (f *flusher) releaseUsage(hosted *hostedReplica) {
 	hosted.flush.usage = usage{}
 }
 
-func (f *flusher) isOverLimit(hosted *hostedReplica) bool {
-	return hosted.flush.usage.exceeds(f.shardLimit) || (f.total.exceeds(f.totalLimit) && hosted.flush.usage != usage{})
+func (f *flusher) isOverLimit(hosted *hostedReplica, percent int64) bool {
+	return hosted.flush.usage.exceedsPercent(f.shardLimit, percent) || (f.total.exceedsPercent(f.totalLimit, percent) && hosted.flush.usage != usage{})
 }
 
 func (f *flusher) isUrgent() bool {

@@ -19,6 +19,8 @@ const (
 	loadBytes = 512 << 10
 	// maxLoadCount bounds a worker's concurrent reads of entries.
 	maxLoadCount = 4
+	// A replica is throttled, and then full, at these shares of its limits.
+	throttledPercent, fullPercent = 100, 125
 )
 
 // link collects a worker's messages for one peer.
@@ -74,8 +76,14 @@ func (w *worker) GetMedianClockOffset() (int64, bool) {
 func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
 
 func (w *worker) IsThrottled(r *replica.Replica) bool {
+	return w.store.logStalled.Load() || w.exceedsLimits(r, throttledPercent)
+}
+
+func (w *worker) IsFull(r *replica.Replica) bool { return w.exceedsLimits(r, fullPercent) }
+
+func (w *worker) exceedsLimits(r *replica.Replica, percent int64) bool {
 	hosted := w.shards[r.GetShard()]
-	return (hosted != nil && w.flusher.isOverLimit(hosted)) || w.store.log.GetPendingBytes() > int64(w.queueLimit)
+	return (hosted != nil && w.flusher.isOverLimit(hosted, percent)) || 100*w.store.log.GetPendingBytes() > percent*int64(w.queueLimit)
 }
 
 func (w *worker) AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry) {
@@ -107,6 +115,12 @@ func (w *worker) LoadEntries(r *replica.Replica, low, high uint64) {
 func (w *worker) Reply(task *replica.Task, response *onelogv1.Response) {
 	if task.Trace != nil {
 		w.store.node.metrics.observeTrace(task, response)
+	}
+	if task.Request.Scan != nil {
+		w.store.scanCount.Add(-1)
+	}
+	if response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		w.store.node.metrics.refusedCount.Add(1)
 	}
 	w.replies = append(w.replies, reply{task, response})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/engine"
@@ -13,6 +14,9 @@ import (
 const (
 	// readerCount is the number of concurrent engine reads.
 	readerCount = 16
+	// scannerCount is the number of concurrent scans. They have their own queue,
+	// so no point lookup waits behind one.
+	scannerCount = 4
 	// fetchBatchSize trades the cost of a handoff against waiting behind a cold read.
 	fetchBatchSize = 16
 )
@@ -43,11 +47,11 @@ func (w *worker) FetchRecords(r *replica.Replica, task *replica.Task) {
 func (w *worker) ScanRecords(r *replica.Replica, task *replica.Task) {
 	lower, upper := task.GetScanBounds()
 	job := readJob{worker: w, items: []readItem{{r, task}}}
-	if job.view, job.err = w.store.engine.NewView(lower, upper, r.GetState().CaptureMemtables(lower, upper)...); job.err != nil {
+	if job.view, job.err = w.store.engine.NewView(lower, upper, r.CapturePage(task, lower, upper)); job.err != nil {
 		w.finishReadJob(job)
 		return
 	}
-	w.store.readJobs <- job
+	w.store.scanJobs <- job
 }
 
 func (w *worker) dispatchFetches() {
@@ -79,15 +83,35 @@ func (s *store) runReader() {
 		case <-done:
 			return
 		case job := <-s.readJobs:
-			if job.view != nil {
-				job.err = job.items[0].task.RunScan(job.view)
-				job.closeView()
-			} else {
-				job.err = s.fetchRecords(job.items, keyBuffer)
-			}
-			job.err = s.checkReadError(job.err)
+			job.err = s.checkReadError(s.fetchRecords(job.items, keyBuffer))
 			job.worker.finishReadJob(job)
 		}
+	}
+}
+
+func (s *store) runScanner() {
+	for done := s.ctx.Done(); ; {
+		select {
+		case <-done:
+			return
+		case job := <-s.scanJobs:
+			job.err = job.items[0].task.RunScan(job.view)
+			job.closeView()
+			job.err = s.checkReadError(job.err)
+			job.worker.finishReadJob(job)
+			// With a full queue, this goroutine would keep its core until it is preempted.
+			runtime.Gosched()
+		}
+	}
+}
+
+// abortScans runs after the workers and the scanners have ended.
+func (s *store) abortScans() {
+	for len(s.scanJobs) > 0 {
+		job := <-s.scanJobs
+		job.err = errStoreClosed
+		job.closeView()
+		job.worker.finishReadJob(job)
 	}
 }
 

@@ -54,7 +54,7 @@ type capture struct {
 // captureReplica copies the memtable, so it needs no flush.
 func (w *worker) captureReplica(hosted *hostedReplica) (capture, error) {
 	span := hosted.span
-	view, err := w.store.engine.NewView(span.Start, span.End, hosted.GetState().CaptureMemtables(span.Start, span.End)...)
+	view, err := w.store.engine.NewView(span.Start, span.End, hosted.GetState().CaptureMemtables()...)
 	return capture{state: hosted.ExportState(), view: view}, err
 }
 

@@ -43,6 +43,9 @@ type store struct {
 	readJobs  chan readJob
 	snapshots snapshotLimits
 	checksums checksumRegistry
+	scanJobs  chan readJob
+	// scanCount counts the admitted scans that have no reply yet.
+	scanCount atomic.Int32
 
 	// ctx ends when the store must stop. Its cause is the fault, if any.
 	ctx  context.Context
@@ -51,7 +54,7 @@ type store struct {
 	jobs     sync.WaitGroup
 	jobMutex sync.Mutex
 
-	stopping, unfit, leadsMetadata atomic.Bool
+	stopping, logStalled, unfit, leadsMetadata atomic.Bool
 	// flushProblem is the error of the latest flush, or nil.
 	flushProblem atomic.Pointer[string]
 }
@@ -78,7 +81,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		node: n, config: &n.config, identity: identity, logger: n.config.Logger.With("node_id", identity.NodeId),
 		shardCount: uint32(len(n.LoadTopology().Shards) - 1), snapshots: newSnapshotLimits(n.config.SnapshotRate),
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
-		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount),
+		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	for index := range n.config.WorkerCount {
@@ -97,6 +100,9 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	}
 	for range readerCount {
 		s.startJob(s.runReader)
+	}
+	for range scannerCount {
+		s.startJob(s.runScanner)
 	}
 	return s, nil
 }
@@ -141,6 +147,7 @@ func (s *store) close() error {
 	s.jobMutex.Unlock()
 	s.jobs.Wait()
 	s.transport.Wait()
+	s.abortScans()
 	for _, w := range s.workers {
 		w.refuseRemaining()
 	}
@@ -221,6 +228,7 @@ func (s *store) dispatchMessages(peer *transport.Peer, messages []byte) {
 func (s *store) checkHealth() (flags transport.Flags) {
 	stall, err := s.log.GetStall()
 	stalled := stall > maxLogStall || err != nil
+	s.logStalled.Store(stalled)
 	if unfit := stalled || s.stopping.Load(); s.unfit.Swap(unfit) != unfit {
 		if stalled {
 			s.logger.Warn("the log is stalled; handing over leadership", "stall", stall, "error", err)

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// maxAdmittedCount bounds a worker's requests in progress. At capacity they
-	// take well under a second, so a backlog ends soon after its cause.
+	// maxAdmittedCount bounds a worker's requests in progress. It leaves room for
+	// bursts: under lasting overload each shard lowers its own limit.
 	maxAdmittedCount = 16384
+	// maxScanCount bounds a node's scans in progress, each of which pins tables.
+	maxScanCount = 1024
 	// taskOverhead approximates the memory of a request beside its keys and values.
 	taskOverhead = 512
 )
@@ -75,7 +77,7 @@ func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
 		if w.store.getWorkerIndex(task.Shard) != w.index {
 			continue
 		}
-		if w.closed || w.admittedCount >= maxAdmittedCount || w.admittedBytes >= w.queueLimit {
+		if w.closed || w.admittedCount >= maxAdmittedCount || w.admittedBytes >= w.queueLimit || (task.Request.Scan != nil && !w.store.admitScan()) {
 			refused = append(refused, task)
 			continue
 		}
@@ -87,6 +89,14 @@ func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
 	w.signal()
 	w.store.node.metrics.refusedCount.Add(uint64(len(refused)))
 	return refused
+}
+
+func (s *store) admitScan() bool {
+	if s.scanCount.Add(1) > maxScanCount {
+		s.scanCount.Add(-1)
+		return false
+	}
+	return true
 }
 
 type channelSink chan *onelogv1.Response

@@ -9,7 +9,7 @@ import "github.com/dorellpay/onelog/internal/wire"
 
 func (r *Replica) handleFollowerResponse(follower *member, m *wire.Message) {
 	if m.Kind == kindAppendResponse && !m.Reject && m.Index > follower.matchIndex {
-		follower.advanced, follower.throttled = true, false
+		follower.advanced = true
 		r.recordAcknowledgement(follower, m.Index)
 		if follower.sentIndex < r.log.lastIndex {
 			r.reportAcknowledgement(follower)
@@ -18,6 +18,7 @@ func (r *Replica) handleFollowerResponse(follower *member, m *wire.Message) {
 	}
 	if m.Kind == kindHeartbeatResponse {
 		follower.commitIndex, follower.throttled = m.Commit, m.Reject
+		r.updateThrottledMajority()
 	}
 	r.sendEmptyAppends = r.sendEmptyAppends || m.Reject || m.Kind == kindHeartbeatResponse
 	r.reportAcknowledgement(follower)

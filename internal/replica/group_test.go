@@ -34,6 +34,8 @@ type testHost struct {
 	group     *testGroup
 	replica   *Replica
 	isStalled bool
+
+	isThrottled, isFull bool
 	// records[:durableCount] survive a power loss.
 	records      []logRecord
 	durableCount int
@@ -64,7 +66,8 @@ func (h *testHost) GetLink(nodeID uint32) Link { return testLink{h.group, nodeID
 func (h *testHost) GetElapsedMilli() int64     { return 0 }
 func (h *testHost) GetClockOffset() int64      { return testClockOffset }
 func (h *testHost) IsUnfit() bool              { return false }
-func (h *testHost) IsThrottled(*Replica) bool  { return false }
+func (h *testHost) IsThrottled(*Replica) bool  { return h.isThrottled }
+func (h *testHost) IsFull(*Replica) bool       { return h.isFull }
 func (h *testHost) RecordElection(bool)        {}
 
 func (h *testHost) AppendLog(_ uint32, state logstore.HardState, entries []*raftpb.Entry) {

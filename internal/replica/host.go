@@ -34,8 +34,10 @@ type Host interface {
 	GetMedianClockOffset() (median int64, isDecided bool)
 	// IsUnfit reports whether this node should not lead.
 	IsUnfit() bool
-	// IsThrottled reports whether the replica must flush before it takes more entries.
+	// IsThrottled reports whether the replica's disk must catch up before more entries are proposed.
 	IsThrottled(r *Replica) bool
+	// IsFull reports whether a throttled replica cannot take even the entries in flight.
+	IsFull(r *Replica) bool
 
 	AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry)
 	// HoldResponse calls r.ReleaseResponse once all earlier appends are durable.

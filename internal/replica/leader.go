@@ -38,7 +38,13 @@ type leadership struct {
 	finishChange func(error)
 	// changeEndCount is the appliedCount at which a majority has stored the change's commit.
 	changeEndCount uint64
-	transfer       transfer
+	// firstCommit is the commit index that a majority stores with the term's first entry.
+	firstCommit uint64
+	transfer    transfer
+
+	admission admission
+	// hasThrottledMajority is set if a commit needs a follower that is throttled.
+	hasThrottledMajority bool
 
 	// stalledTicks counts the ticks for which proposals have waited since an entry was last applied.
 	stalledTicks int
@@ -50,7 +56,7 @@ type leadership struct {
 func (r *Replica) isReadyLeader() bool { return r.leader != nil && r.leader.evaluator != nil }
 
 func (r *Replica) beginLeadership() {
-	r.leader = &leadership{}
+	r.leader = &leadership{firstCommit: r.hardState.Commit}
 	r.sendEmptyAppends = true
 	for index := range r.members {
 		r.members[index].progress = progress{}
@@ -125,12 +131,12 @@ func (r *Replica) finishProposal(entry *raftpb.Entry) {
 	case l.evaluator == nil:
 		l.evaluator = kv.NewEvaluator(r.state)
 		r.caughtUp = true
+		if r.changeIndex > l.firstCommit {
+			l.finishChange = func(error) {}
+			r.storeChangeCommit()
+		}
 	case entry.GetType() != raftpb.EntryNormal:
-		// A commit index is stored only with a later entry. Without one, a restarted
-		// replica would return to the old membership, and need a removed voter.
-		l.evaluator.OpenEntry(r.getTime())
-		l.changeEndCount = l.sealedCount + 1
-		r.broadcastHeartbeat()
+		r.storeChangeCommit()
 	default:
 		l.evaluator.RetireEntry(entry.Data)
 		number := l.appliedCount
@@ -144,6 +150,16 @@ func (r *Replica) finishProposal(entry *raftpb.Entry) {
 			finish(nil)
 		}
 	}
+}
+
+// storeChangeCommit opens an entry after a membership change, because a commit
+// index is stored only with a later entry. Without one, a restarted replica
+// would return to the old membership, and need a removed voter.
+func (r *Replica) storeChangeCommit() {
+	l := r.leader
+	l.evaluator.OpenEntry(r.getTime())
+	l.changeEndCount = l.sealedCount + 1
+	r.broadcastHeartbeat()
 }
 
 func (r *Replica) broadcastHeartbeat() {
@@ -164,7 +180,9 @@ func (r *Replica) tickLeader() (busy bool) {
 		}
 	}
 	idle := r.log.lastIndex == l.tickLastIndex
-	overdue := !r.hasLiveMajority() || l.transfer.started
+	// A follower's report that its throttling has ended may be lost.
+	overdue := r.updateThrottledMajority() || !r.hasLiveMajority() || l.transfer.started
+	l.admission.updateLimit(r.host.GetElapsedMilli(), r.taskCount-r.scanCount)
 	if l.confirmations.getCount() > 0 && l.confirmations.peek().round <= l.tickRound {
 		overdue, l.needsRound = true, true
 	}
@@ -180,7 +198,7 @@ func (r *Replica) tickLeader() (busy bool) {
 		follower.advanced = false
 	}
 	l.tickLastIndex, l.tickRound = r.log.lastIndex, l.round
-	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0
+	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0 || l.admission.isLimiting()
 	if overdue {
 		r.reportAllAcknowledgements()
 		r.raft.Tick()

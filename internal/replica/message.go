@@ -103,14 +103,17 @@ func (r *Replica) handleLeaderMessage(sender *member, m *wire.Message) {
 		r.active = false
 		return
 	}
-	if m.Kind == kindAppend && r.host.IsThrottled(r) && !r.needsTermStart(m) {
-		return
+	isThrottled := r.host.IsThrottled(r)
+	if !isThrottled || m.Kind != kindAppend || !r.host.IsFull(r) || r.needsTermStart(m) {
+		r.stepMessage(sender, m, m.Term == r.term && m.From == r.leaderID)
 	}
-	r.stepMessage(sender, m, m.Term == r.term && m.From == r.leaderID)
+	if isThrottled || r.throttledTerm != 0 {
+		r.reportThrottling()
+	}
 }
 
 // needsTermStart reports whether the log is about as long as the leader's and
-// lacks only the start of its term. Even a throttled replica takes those few
+// lacks only the start of its term. Even a full replica takes those few
 // entries, because the leader serves no read until they commit.
 func (r *Replica) needsTermStart(m *wire.Message) bool {
 	return r.log.getTerm(r.log.lastIndex) < m.Term && r.log.lastIndex+maxLagEntries >= m.Commit

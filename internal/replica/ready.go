@@ -107,6 +107,7 @@ func (r *Replica) applyEntry(index, term uint64, entryType raftpb.EntryType, dat
 	r.appliedBytes += uint64(len(data))
 	checksumRequested := false
 	if entryType != raftpb.EntryNormal {
+		r.changeIndex = index
 		err = r.applyMembershipChange(data)
 	} else if len(data) > 0 {
 		checksumRequested, err = r.state.ApplyEntry(data)

@@ -100,9 +100,15 @@ type Replica struct {
 	// waiting are tasks that cannot start yet, in order of arrival.
 	waiting      []*Task
 	waitingTicks int
-	// taskCount counts the tasks that have no reply yet.
-	taskCount int
-	clock     shardClock
+	// refusesWrites is set once writes have waited in vain for throttling to end.
+	refusesWrites bool
+	// throttledTerm is the term whose leader was told that this follower is throttled, or 0.
+	throttledTerm uint64
+	// taskCount counts the tasks that have no reply yet, and scanCount the scans among them.
+	taskCount, scanCount int
+	clock                shardClock
+	// changeIndex is the last membership change that was applied since the start.
+	changeIndex uint64
 
 	writeCount, readCount uint64
 }
@@ -227,6 +233,7 @@ func (r *Replica) GetStatus() *nodev1.ReplicaStatus {
 		Membership: r.membership, WriteCount: r.writeCount, ReadCount: r.readCount,
 	}
 	if status.IsLeader {
+		status.IsChangingMembership = r.leader.finishChange != nil
 		status.MatchIndexes = make([]uint64, len(r.members))
 		for index := range r.members {
 			status.MatchIndexes[index] = r.members[index].matchIndex
@@ -249,7 +256,7 @@ func (r *Replica) Tick() (busy bool) {
 		busy = r.tickElection()
 		busy = r.tickFollowerReads() || busy
 	}
-	return busy || r.log.retainTicks > 0 || len(r.waiting) > 0
+	return busy || r.log.retainTicks > 0 || len(r.waiting) > 0 || r.refusesWrites || r.throttledTerm != 0
 }
 
 // Audit runs every AuditInterval. It renews the links, and bounds the time for

@@ -7,14 +7,13 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/memtable"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
 	// maxEntryBytes ends an entry. One request can take it past that.
 	maxEntryBytes = 256 << 10
-	// maxTaskCount keeps one hot or stuck shard from using the node's whole admission limit.
-	maxTaskCount = 8192
 	// maxWaitingTicks bounds the wait for an election, a transfer or a flush.
 	maxWaitingTicks = 20
 	// maxFetchCount bounds the fetches that flushes can invalidate for one task.
@@ -50,6 +49,11 @@ type Task struct {
 	scanStatus         kv.ReadStatus
 }
 
+// CapturePage returns the unflushed records for the view of a scan.
+func (r *Replica) CapturePage(task *Task, lower, upper []byte) *memtable.Table {
+	return r.state.CapturePage(&task.Task, lower, upper, task.scanTime)
+}
+
 // RunScan reads the page of a scan. It runs outside the worker.
 func (t *Task) RunScan(view kv.RecordWalker) (err error) {
 	t.response, t.scanStatus, err = t.ScanRecords(view, t.viewTime, t.scanTime)
@@ -65,7 +69,9 @@ func NewRedirect(leaderNodeID uint32) *onelogv1.Response {
 
 // SubmitTask starts a task. The replica ends every task with one Host.Reply.
 func (r *Replica) SubmitTask(task *Task) {
-	if r.taskCount++; r.taskCount > maxTaskCount {
+	if r.taskCount++; task.Request.Scan != nil {
+		r.scanCount++
+	} else if r.taskCount > maxTaskCount || (r.leader != nil && !r.leader.admission.admitTask(r.taskCount-r.scanCount)) {
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "the shard has too many requests in progress"))
 		return
 	}
@@ -88,6 +94,8 @@ func (r *Replica) startTask(task *Task) {
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("shard %d has no live majority", r.shard)))
 	case task.IsWrite() && r.leader != nil && r.leader.isStalled():
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("a majority of shard %d stores no entries", r.shard)))
+	case task.IsWrite() && r.refusesWrites && r.isThrottled():
+		r.finishTask(task, r.newThrottledRefusal())
 	case task.IsWrite() && r.mustWait(), !r.isReadyLeader():
 		r.waiting = append(r.waiting, task)
 	case task.IsWrite():
@@ -103,7 +111,7 @@ func (r *Replica) mustWait() bool {
 	if r.leader == nil {
 		return r.active && r.role == raft.StateCandidate
 	}
-	return r.leader.evaluator == nil || r.leader.transfer.nodeID != 0 || r.host.IsThrottled(r) || r.getTime() == 0
+	return r.leader.evaluator == nil || r.leader.transfer.nodeID != 0 || r.isThrottled() || r.getTime() == 0
 }
 
 func (r *Replica) takeWaiting() []*Task {
@@ -118,8 +126,12 @@ func (r *Replica) restartWaiting() {
 	}
 }
 
-// ResumeWaiting starts the tasks that waited, if the cause has ended.
+// ResumeWaiting starts the tasks and the appends that waited, if the cause has ended.
 func (r *Replica) ResumeWaiting() (resumed bool) {
+	if r.throttledTerm != 0 {
+		r.reportThrottling()
+	}
+	r.refusesWrites = r.refusesWrites && r.isThrottled()
 	if resumed = len(r.waiting) > 0 && !r.mustWait(); resumed {
 		r.restartWaiting()
 	}
@@ -133,13 +145,18 @@ func (r *Replica) tickWaiting() {
 	if r.waitingTicks++; r.waitingTicks <= maxWaitingTicks {
 		return
 	}
-	code, cause := onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "is changing its leader"
-	if r.host.IsThrottled(r) {
-		code, cause = onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "is throttled until its disk catches up"
-	}
+	r.refusesWrites = r.isThrottled()
 	for _, task := range r.takeWaiting() {
-		r.finishTask(task, kv.NewRefusal(code, fmt.Sprintf("shard %d %s", r.shard, cause)))
+		if r.refusesWrites {
+			r.finishTask(task, r.newThrottledRefusal())
+		} else {
+			r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("shard %d is changing its leader", r.shard)))
+		}
 	}
+}
+
+func (r *Replica) newThrottledRefusal() *onelogv1.Response {
+	return kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, fmt.Sprintf("shard %d is throttled until its disks catch up", r.shard))
 }
 
 // evaluateTask adds a write, or a read that must advance shard time, to the open entry.
@@ -240,7 +257,11 @@ func (r *Replica) redirectTask(task *Task, expectedNodeID uint32) {
 }
 
 func (r *Replica) finishTask(task *Task, response *onelogv1.Response) {
-	r.taskCount--
+	if r.taskCount--; task.Request.Scan != nil {
+		r.scanCount--
+	} else if r.leader != nil && response.Outcome != onelogv1.Outcome_OUTCOME_NOT_APPLIED {
+		r.leader.admission.finishedCount++
+	}
 	if response.Error == nil {
 		if task.IsWrite() {
 			r.writeCount++

@@ -155,3 +155,28 @@ func TestShardWithoutMajority_DelaysNoOtherShard(t *testing.T) {
 		stopBlockedProbes()
 	})
 }
+
+func TestScanFlood_IsRefusedWithoutAffectingOtherRequests(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+		const scanCount = 4000
+		counterKey := s.getKey(testedShard, "counter")
+		requests := make([]*onelogv1.Request, scanCount+1)
+		for index := range scanCount {
+			requests[index] = &onelogv1.Request{Id: uint64(index), Scan: &onelogv1.ScanRequest{Prefix: []byte("{" + string(counterKey) + "}")}}
+		}
+		requests[scanCount] = newIncrement(counterKey)
+		requests[scanCount].Id, requests[scanCount].Idempotency = scanCount, &onelogv1.Idempotency{Key: []byte("last")}
+		// The second round shows that the first has released its admissions.
+		for range 2 {
+			outcomes := map[onelogv1.Outcome]int{}
+			for _, response := range leader.sendBatch(requests, time.Minute) {
+				if outcomes[response.Outcome]++; response.Outcome != outcomeApplied {
+					require.Less(s.t, response.Id, uint64(scanCount), "%v", response)
+					require.Equal(s.t, onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, response.Error.Code, "%v", response)
+				}
+			}
+			require.Greater(s.t, outcomes[outcomeApplied], 1000)
+			require.Positive(s.t, outcomes[outcomeNotApplied])
+		}
+	})
+}

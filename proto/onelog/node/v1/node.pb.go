@@ -832,8 +832,10 @@ type ReplicaStatus struct {
 	// entries that recovery read from the log.
 	RecoveredFlushedIndex uint64 `protobuf:"varint,17,opt,name=recovered_flushed_index,json=recoveredFlushedIndex,proto3" json:"recovered_flushed_index,omitempty"`
 	ReplayedEntryCount    uint64 `protobuf:"varint,18,opt,name=replayed_entry_count,json=replayedEntryCount,proto3" json:"replayed_entry_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Leader only: a change is proposed, or a majority has not stored its commit.
+	IsChangingMembership bool `protobuf:"varint,19,opt,name=is_changing_membership,json=isChangingMembership,proto3" json:"is_changing_membership,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -990,6 +992,13 @@ func (x *ReplicaStatus) GetReplayedEntryCount() uint64 {
 		return x.ReplayedEntryCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetIsChangingMembership() bool {
+	if x != nil {
+		return x.IsChangingMembership
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -1828,7 +1837,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\x9f\x05\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xd5\x05\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1854,7 +1863,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0funflushed_bytes\x18\x0f \x01(\x04R\x0eunflushedBytes\x12\x1c\n" +
 	"\tthrottled\x18\x10 \x01(\bR\tthrottled\x126\n" +
 	"\x17recovered_flushed_index\x18\x11 \x01(\x04R\x15recoveredFlushedIndex\x120\n" +
-	"\x14replayed_entry_count\x18\x12 \x01(\x04R\x12replayedEntryCount\"\xee\x05\n" +
+	"\x14replayed_entry_count\x18\x12 \x01(\x04R\x12replayedEntryCount\x124\n" +
+	"\x16is_changing_membership\x18\x13 \x01(\bR\x14isChangingMembership\"\xee\x05\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +

@@ -248,6 +248,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Throttled = m.Throttled
 	r.RecoveredFlushedIndex = m.RecoveredFlushedIndex
 	r.ReplayedEntryCount = m.ReplayedEntryCount
+	r.IsChangingMembership = m.IsChangingMembership
 	if rhs := m.MatchIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -866,6 +867,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.ReplayedEntryCount != that.ReplayedEntryCount {
+		return false
+	}
+	if this.IsChangingMembership != that.IsChangingMembership {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1794,6 +1798,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsChangingMembership {
+		i--
+		if m.IsChangingMembership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ReplayedEntryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplayedEntryCount))
@@ -2895,6 +2911,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.ReplayedEntryCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplayedEntryCount))
+	}
+	if m.IsChangingMembership {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4907,6 +4926,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChangingMembership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChangingMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8333,6 +8372,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChangingMembership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChangingMembership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
