@@ -139,6 +139,6 @@ func (p *Planner) FinishAction(action Action, membership *nodev1.Membership, suc
 		shard.report.Replicas = slices.DeleteFunc(shard.report.Replicas, func(replica Replica) bool { return replica.NodeID == action.NodeID })
 	case membership.GetVersion() == action.Membership.Version+1 && membership.Version > shard.membership.Version:
 		// A later version could hold stores that are newer than the plan.
-		shard.membership = membership
+		shard.membership, shard.storedVersion = membership, membership.Version
 	}
 }

@@ -46,9 +46,9 @@ type model struct {
 	shards      []modelShard
 	lastStoreID uint64
 	// holdsSnapshots keeps learners empty.
-	holdsSnapshots bool
-	actionCounts   map[Kind]int
-	pollBytes      int
+	holdsChanges, holdsSnapshots bool
+	actionCounts                 map[Kind]int
+	pollBytes                    int
 }
 
 func newModel(t require.TestingT, nodeCount, shardCount, replicaCount int) *model {
@@ -178,6 +178,7 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 			status.Replicas = append(status.Replicas, &nodev1.ReplicaStatus{
 				ShardId: id, ReplicaId: replica.id, Term: replica.term, IsLeader: replica.isLeader, Membership: replica.membership,
 				LastIndex: 1 << 30, AppliedIndex: 1 << 30, FlushedIndex: 1 << 30, CaughtUp: true,
+				IsChangingMembership: replica.isLeader && m.holdsChanges,
 			})
 		}
 	}

@@ -64,6 +64,23 @@ func TestPlanner_ErasesDamagedStoreOnlyAfterEveryRemoval(t *testing.T) {
 	require.Equal(t, 1, m.actionCounts[EraseStore])
 }
 
+func TestPlanner_ErasesRemovedReplicaOnlyAfterChangeIsStored(t *testing.T) {
+	m := newModel(t, 5, 1, 3)
+	planner, shard := m.startPlanner(), &m.shards[1]
+	next := shard.membership.CloneVT()
+	next.Version, next.Members = next.Version+1, next.Members[:2]
+	shard.membership, m.holdsChanges = next, true
+	m.advanceShard(1)
+	hasErasure := func() bool {
+		planner.RequestFullPoll()
+		m.finishPolls(planner, m.startPolls(planner))
+		return slices.ContainsFunc(planner.StartActions(), func(action Action) bool { return action.Kind == EraseReplica })
+	}
+	require.False(t, hasErasure())
+	m.holdsChanges = false
+	require.True(t, hasErasure())
+}
+
 func TestPlanner_KeepsDamagedStoreWhileOnlyStaleStatusExcludesIt(t *testing.T) {
 	for name, editStatus := range map[string]func(replica *nodev1.ReplicaStatus){
 		"deposed leader": func(replica *nodev1.ReplicaStatus) {

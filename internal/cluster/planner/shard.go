@@ -15,6 +15,9 @@ type shardState struct {
 	report ShardReport
 	// membership is the newest from any report or reply.
 	membership *nodev1.Membership
+	// storedVersion is the newest membership whose commit a majority has stored.
+	// Until then, restarted replicas may still need a removed voter.
+	storedVersion uint64
 	// leaderID is the presumed leader, or 0.
 	leaderID uint32
 	isBusy   bool
@@ -41,6 +44,9 @@ func (p *Planner) updateShards() {
 		shard.report, shard.leaderID = report, report.Leader.NodeID
 		if report.Membership.GetVersion() > shard.membership.GetVersion() {
 			shard.membership = report.Membership
+		}
+		if leader := report.Leader.Status; !leader.GetIsChangingMembership() {
+			shard.storedVersion = max(shard.storedVersion, leader.GetMembership().GetVersion())
 		}
 		p.trackMissingReplica(shard)
 		published := p.plan.Topology.Shards[id].NodeIds
@@ -103,7 +109,8 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 	shard := &p.shards[id]
 	for _, replica := range shard.report.Replicas {
 		if shard.isRemoved(replica) && p.nodes[replica.NodeID].isActive() {
-			return Action{Kind: EraseReplica, Recipient: p.nodes[replica.NodeID].descriptor, NodeID: replica.NodeID}, true
+			erasure := Action{Kind: EraseReplica, Recipient: p.nodes[replica.NodeID].descriptor, NodeID: replica.NodeID}
+			return erasure, shard.storedVersion >= shard.membership.Version
 		}
 	}
 	leader := p.nodes[shard.leaderID]
