@@ -38,15 +38,21 @@ type link struct {
 	connection                                      atomic.Pointer[grpc.ClientConn]
 	failure                                         atomic.Pointer[error]
 
+	startOnce sync.Once
+	// mutex is on every caller's path, so no loop runs under it.
 	mutex sync.Mutex
 	// trigger is nil until the link has started.
-	trigger *rpc.BatchTrigger
-	queue   []attempt
-	// inFlight holds the attempts of the current stream, by request ID.
-	inFlight   map[uint64]attempt
-	nextID     uint64
+	trigger    *rpc.BatchTrigger
+	queue      []attempt
 	needsPing  bool
 	isDraining bool
+
+	// flightMutex is shared only by the stream's two goroutines.
+	flightMutex sync.Mutex
+	// inFlight holds the attempts of the current stream, by request ID.
+	inFlight      map[uint64]attempt
+	nextID        uint64
+	inFlightCount atomic.Int64
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {
@@ -81,17 +87,24 @@ func (l *link) getFailure() *onelogv1.Error {
 	return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d at %s: %v", l.nodeID, l.address, *l.failure.Load())
 }
 
-// enqueue is called with a shard's mutex held and the router open, so Close
-// cannot miss the goroutine that it starts.
-func (l *link) enqueue(a attempt) {
-	l.mutex.Lock()
-	if l.trigger == nil {
+// start is called with a shard's mutex held and the router open, so Close cannot
+// miss the goroutine.
+func (l *link) start() {
+	l.startOnce.Do(func() {
 		l.trigger = rpc.NewBatchTrigger()
 		l.router.group.Go(l.run)
-	}
+	})
+}
+
+// enqueue queues an attempt on a started link.
+func (l *link) enqueue(a attempt) {
+	l.mutex.Lock()
 	l.queue = append(l.queue, a)
-	l.trigger.Update(len(l.queue), len(l.inFlight))
+	mustFire := l.trigger.Update(len(l.queue), int(l.inFlightCount.Load()))
 	l.mutex.Unlock()
+	if mustFire {
+		l.trigger.Fire()
+	}
 }
 
 // checkLiveness is called while the started link owes a response.
@@ -155,13 +168,16 @@ func (l *link) failAttempts(err error) {
 	l.failure.Store(&err)
 	l.markUnusable(now)
 	l.mutex.Lock()
-	attempts, inFlight := l.queue, l.inFlight
-	l.queue, l.inFlight, l.isDraining = nil, nil, false
+	attempts := l.queue
+	l.queue, l.isDraining = nil, false
 	l.trigger.Reset()
 	l.mutex.Unlock()
-	for _, a := range inFlight {
+	// The stream's goroutines have ended.
+	for _, a := range l.inFlight {
 		attempts = append(attempts, a)
 	}
+	l.inFlight = nil
+	l.inFlightCount.Store(0)
 	for _, a := range attempts {
 		a.call.shard.handleResponse(a, l, nil, now)
 	}

@@ -57,6 +57,7 @@ func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
 	}
 	encoded, _ := (&onelogv1.Request{ProbeShardId: s.id}).MarshalVT()
 	s.router.probeCount.Add(1)
+	target.start()
 	target.enqueue(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
 	// The probe serves as a ping.
 	target.pingedAt.CompareAndSwap(0, int64(now))

@@ -47,8 +47,8 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	}
 	r := s.router
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if r.isClosed.Load() {
+		s.mutex.Unlock()
 		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
 	}
 	s.addOutstandingBytes(c.getCost())
@@ -73,7 +73,13 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.isActive = true
 		r.activateShard(s)
 	}
-	s.dispatch(c, now)
+	target, first := s.startAttempt(c, now)
+	s.mutex.Unlock()
+	// All callers of a hot shard share its mutex, and enqueue can wake a thread.
+	// If the link fails meanwhile, a sweep withdraws the unsent attempt.
+	if target != nil {
+		target.enqueue(first)
+	}
 	return nil
 }
 
@@ -93,8 +99,15 @@ func (s *shard) addOutstandingBytes(delta int64) {
 
 // dispatch starts an attempt of a waiting call if there is a node to send it to.
 func (s *shard) dispatch(c *call, now time.Duration) {
+	if target, next := s.startAttempt(c, now); target != nil {
+		target.enqueue(next)
+	}
+}
+
+// startAttempt returns a nil link, or the one on which the caller must enqueue the attempt.
+func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	if now < c.retryAt {
-		return
+		return nil, attempt{}
 	}
 	next := attempt{call: c, number: c.state.Load() / 2, allowsForwarding: s.router.config.AllowsForwarding}
 	// A follower read alternates with the leader, which can always serve it.
@@ -110,10 +123,11 @@ func (s *shard) dispatch(c *call, now time.Duration) {
 		c.link, next.allowsForwarding = s.relay, true
 	default:
 		s.probeReplicas(now, true)
-		return
+		return nil, attempt{}
 	}
 	c.dispatchedAt = now
-	c.link.enqueue(next)
+	c.link.start()
+	return c.link, next
 }
 
 // handleResponse processes the end of an attempt. A nil response means that the

@@ -49,6 +49,14 @@ func (l *link) runStream(connection *grpc.ClientConn, waitsForReady bool) error 
 // receiveBatch passes responses to their shards. answered is a reusable buffer.
 func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) []attempt {
 	now := l.router.getNow()
+	l.flightMutex.Lock()
+	for _, response := range batch.Responses {
+		answered = append(answered, l.inFlight[response.Id])
+		delete(l.inFlight, response.Id)
+	}
+	l.inFlightCount.Store(int64(len(l.inFlight)))
+	l.flightMutex.Unlock()
+
 	l.mutex.Lock()
 	l.receivedAt.Store(int64(now))
 	l.pingedAt.Store(0)
@@ -59,12 +67,11 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 	} else if !l.isUsable() && !l.isDraining && l.ctx.Err() == nil {
 		l.unusableSince.Store(0)
 	}
-	for _, response := range batch.Responses {
-		answered = append(answered, l.inFlight[response.Id])
-		delete(l.inFlight, response.Id)
-	}
-	l.trigger.Update(len(l.queue), len(l.inFlight))
+	mustFire := l.trigger.Update(len(l.queue), int(l.inFlightCount.Load()))
 	l.mutex.Unlock()
+	if mustFire {
+		l.trigger.Fire()
+	}
 
 	successCount := 0
 	for index, a := range answered {
@@ -90,16 +97,19 @@ func (l *link) sendBatches(ctx context.Context, stream grpc.ClientStream) {
 			return
 		}
 		l.mutex.Lock()
-		firstID, needsPing, isDraining := l.nextID, l.needsPing, l.isDraining
+		needsPing, isDraining := l.needsPing, l.isDraining
 		l.needsPing = false
 		if !isDraining {
-			attempts = l.takeQueue(attempts[:0])
+			attempts, l.queue = l.queue, attempts[:0]
+			l.trigger.Reset()
 		}
 		l.mutex.Unlock()
 		if isDraining {
 			_ = stream.CloseSend()
 			return
 		}
+		attempts = slices.DeleteFunc(attempts, func(a attempt) bool { return !a.markSent() })
+		firstID := l.addInFlight(attempts)
 		if needsPing && stream.SendMsg(rpc.EncodedMessage{}) != nil {
 			return
 		}
@@ -115,20 +125,20 @@ func (l *link) sendBatches(ctx context.Context, stream grpc.ClientStream) {
 	}
 }
 
-// takeQueue marks the queued attempts that are current as sent, gives them
-// consecutive IDs and returns them. spare becomes the queue.
-func (l *link) takeQueue(spare []attempt) []attempt {
-	attempts := slices.DeleteFunc(l.queue, func(a attempt) bool { return !a.markSent() })
-	l.queue = spare
-	l.trigger.Reset()
+// addInFlight gives the attempts consecutive IDs, and returns the first.
+func (l *link) addInFlight(attempts []attempt) (firstID uint64) {
+	l.flightMutex.Lock()
+	defer l.flightMutex.Unlock()
 	if l.inFlight == nil {
 		l.inFlight = make(map[uint64]attempt)
 	}
+	firstID = l.nextID
 	for _, a := range attempts {
 		l.inFlight[l.nextID] = a
 		l.nextID++
 	}
-	return attempts
+	l.inFlightCount.Store(int64(len(l.inFlight)))
+	return firstID
 }
 
 // encodeBatch encodes a RequestBatch with the first count attempts, at least one.

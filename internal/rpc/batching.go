@@ -38,19 +38,21 @@ func NewBatchTrigger() *BatchTrigger {
 }
 
 // Update applies the policy after a change of the queue's length or of the
-// number of the stream's other unanswered requests.
-func (t *BatchTrigger) Update(queuedCount, pendingCount int) {
+// number of the stream's other unanswered requests. If it returns true, the
+// caller must call Fire, which is best done after unlocking: it can wake a thread.
+func (t *BatchTrigger) Update(queuedCount, pendingCount int) (mustFire bool) {
 	switch {
 	case t.hasFired || queuedCount == 0:
 	case queuedCount >= min(pendingCount/batchDivisor, fullBatchCount):
 		t.hasFired = true
-		t.Fire()
+		return true
 	case t.timer == nil:
 		t.isArmed, t.timer = true, time.AfterFunc(maxBatchDelay, t.Fire)
 	case !t.isArmed:
 		t.isArmed = true
 		t.timer.Reset(maxBatchDelay)
 	}
+	return false
 }
 
 // Fire wakes the sender now.

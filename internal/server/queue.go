@@ -78,8 +78,7 @@ func (q *responseQueue) Reply(response *onelogv1.Response) {
 	q.queued.responses = append(q.queued.responses, response)
 	q.queued.size += size
 	q.pendingCount--
-	q.trigger.Update(len(q.queued.responses), q.pendingCount)
-	if size > largeResponseSize {
+	if q.trigger.Update(len(q.queued.responses), q.pendingCount) || size > largeResponseSize {
 		q.trigger.Fire()
 	}
 }
