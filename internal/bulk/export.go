@@ -12,8 +12,12 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-// blockSize is the amount of one shard's lines that is written at once.
-const blockSize = 256 << 10
+const (
+	// blockSize is the amount of one shard's lines that is written at once.
+	blockSize = 64 << 10
+	// shardsPerNode interleaves many shards, which an import then writes concurrently.
+	shardsPerNode = 4
+)
 
 // ExportSummary counts what Export has written.
 type ExportSummary struct {
@@ -30,8 +34,7 @@ type exporter struct {
 	summary ExportSummary
 }
 
-// Export writes one line per record, in no particular order. Each node sends one
-// shard at a time. onProgress may be nil.
+// Export writes one line per record, in no particular order. onProgress may be nil.
 func Export(ctx context.Context, admin *cluster.Client, output io.Writer, onProgress cluster.ProgressFunc) (ExportSummary, error) {
 	topology, e := admin.GetTopology(), &exporter{output: output}
 	var shardIDs []uint32
@@ -39,7 +42,7 @@ func Export(ctx context.Context, admin *cluster.Client, output io.Writer, onProg
 		shardIDs = append(shardIDs, uint32(id))
 	}
 	getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
-	err := cluster.ForEachShard(ctx, shardIDs, getLeader, 1, onProgress, func(ctx context.Context, shardID uint32) error {
+	err := cluster.ForEachShard(ctx, shardIDs, getLeader, shardsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
 		return e.exportShard(ctx, admin, shardID)
 	})
 	return e.summary, err
