@@ -1,0 +1,132 @@
+// Package examples_test runs the example programs against real clusters.
+package examples_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/keyspace"
+)
+
+const (
+	packagePrefix = "github.com/dorellpay/onelog/examples/"
+	shardCount    = 16
+)
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+// bank is a cluster in which the account "alice" starts with a balance of 100.
+type bank struct {
+	*clustertest.Cluster
+	t *testing.T
+}
+
+func startBank(t *testing.T) bank {
+	started := bank{clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: shardCount}), t}
+	started.RequireSuccess("put", "{acct:alice}/balance", "100")
+	return started
+}
+
+// runProgram splits arguments at spaces, and returns the program's combined output.
+func (b bank) runProgram(program []string, arguments string) (string, error) {
+	command := exec.CommandContext(b.t.Context(), program[0], slices.Concat(program[1:], strings.Fields(arguments))...)
+	command.Env = append(os.Environ(), "ONELOG_ENDPOINTS="+strings.Join(b.Endpoints, ","))
+	output, err := command.CombinedOutput()
+	return strings.TrimSpace(string(output)), err
+}
+
+func (b bank) requireOutput(expected string, program []string, arguments string) {
+	b.t.Helper()
+	output, err := b.runProgram(program, arguments)
+	require.NoError(b.t, err, output)
+	require.Equal(b.t, expected, output)
+}
+
+func (b bank) requireError(expected string, program []string, arguments string) {
+	b.t.Helper()
+	output, err := b.runProgram(program, arguments)
+	require.Error(b.t, err, output)
+	require.Contains(b.t, output, expected)
+}
+
+func (b bank) requireCounter(expected int, key string) {
+	b.t.Helper()
+	require.Equal(b.t, fmt.Sprint(expected), strings.TrimSpace(b.RequireSuccess("get", key)), key)
+}
+
+func buildExample(t *testing.T, name string) []string {
+	return []string{devtest.BuildPackage(t, packagePrefix+name)}
+}
+
+// checkAuthorization checks a program that takes ACCOUNT PAYMENT_ID AMOUNT, beside the Go example.
+func checkAuthorization(t *testing.T, authorize []string) {
+	b, payment := startBank(t), buildExample(t, "payment")
+	b.requireOutput("approved: balance 70", authorize, "alice p1 30")
+	b.requireOutput("approved: balance 50", authorize, "alice p2 20")
+	b.requireOutput("approved: balance 70", authorize, "alice p1 30")
+	b.requireOutput("approved: balance 70", payment, "authorize alice p1 30")
+	b.requireError("other parameters", authorize, "alice p1 31")
+	b.requireError("declined: insufficient funds", authorize, "alice p3 51")
+	b.requireError("positive integer", authorize, "alice p4 -5")
+
+	require.NoError(t, b.Kill(1))
+	b.requireOutput("approved: balance 0", authorize, "alice p5 50")
+	b.requireOutput("approved: balance 30", payment, "release alice p1 30")
+	b.requireCounter(70, "{acct:alice}/held")
+}
+
+func TestPayment_AuthorizesExactlyOnce(t *testing.T) {
+	checkAuthorization(t, append(buildExample(t, "payment"), "authorize"))
+}
+
+func TestPayment_IsCapturedOrReleasedButNotBoth(t *testing.T) {
+	b, payment := startBank(t), buildExample(t, "payment")
+	b.requireOutput("approved: balance 70", payment, "authorize alice p1 30")
+	b.requireOutput("approved: balance 50", payment, "authorize alice p2 20")
+	for range 2 {
+		b.requireOutput("approved: balance 50", payment, "capture alice p1 30")
+		b.requireOutput("approved: balance 70", payment, "release alice p2 20")
+	}
+	b.requireError(`its state is "captured 30"`, payment, "release alice p1 30")
+	b.requireError(`its state is "released 20"`, payment, "capture alice p2 20")
+	b.requireError("not authorized", payment, "capture alice p3 1")
+	b.requireCounter(70, "{acct:alice}/balance")
+	b.requireCounter(0, "{acct:alice}/held")
+}
+
+func TestTransfer_MovesMoneyOnceWhenTheCallerCrashesAfterAnyStep(t *testing.T) {
+	getShard := func(key string) uint32 { return keyspace.GetShard(keyspace.GetSlot([]byte(key)), shardCount) }
+	require.NotEqual(t, getShard("acct:alice"), getShard("acct:bob"))
+	b, transfer := startBank(t), buildExample(t, "transfer")
+	for step, pendingCount := range map[int]int{1: 1, 2: 1, 3: 0} {
+		b.requireError("crashed", transfer, fmt.Sprintf("-crash-after %d send alice bob recovered-%[1]d 10", step))
+		b.requireOutput(fmt.Sprint("recovered transfers: ", pendingCount), transfer, "recover alice")
+		b.requireError("crashed", transfer, fmt.Sprintf("-crash-after %d send alice bob repeated-%[1]d 1", step))
+		b.requireOutput("transferred", transfer, fmt.Sprintf("send alice bob repeated-%d 1", step))
+	}
+	b.requireError("crashed", transfer, "-crash-after 1 send alice bob concurrent 7")
+	var group sync.WaitGroup
+	for _, arguments := range []string{"recover alice", "recover alice", "send alice bob concurrent 7"} {
+		group.Go(func() {
+			if output, err := b.runProgram(transfer, arguments); err != nil {
+				t.Errorf("%s: %v: %s", arguments, err, output)
+			}
+		})
+	}
+	group.Wait()
+	b.requireError("another destination or amount", transfer, "send alice bob concurrent 8")
+	b.requireError("insufficient funds", transfer, "send alice bob excessive 61")
+	b.requireOutput("recovered transfers: 0", transfer, "recover alice")
+	b.requireCounter(60, "{acct:alice}/balance")
+	b.requireCounter(40, "{acct:bob}/balance")
+}
