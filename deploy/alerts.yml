@@ -1,0 +1,120 @@
+# Prometheus alert rules. They expect all nodes of one cluster in the scrape job "onelog".
+groups:
+  - name: onelog-availability
+    rules:
+      - alert: OneLogShardWithoutLeader
+        expr: onelog_leaderless_shards > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader that {{ $labels.instance }} can reach"
+          description: "Run 'onelog status', and restore the nodes that are down. If it is healthy elsewhere, this node is partitioned."
+      - alert: OneLogNodeDown
+        expr: up{job="onelog"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Restart the node. After --replacement-delay, its replicas are rebuilt on other nodes."
+      - alert: OneLogNodeProblem
+        expr: onelog_node_problem == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is damaged, cannot write, or has no majority of clocks"
+          description: "'onelog status' names the cause."
+      - alert: OneLogNodeNotReady
+        expr: onelog_node_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not joined or has not caught up"
+          description: "This is expected while a large node is rebuilt. Otherwise read the node's log."
+      - alert: OneLogRequestsFailing
+        expr: sum by (job) (rate(onelog_api_responses_total{outcome=~"not_applied|unknown"}[5m])) / sum by (job) (rate(onelog_api_responses_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of responses are refusals or unknown"
+          description: "Check for overload, a hot shard, and clients that send invalid requests."
+      - alert: OneLogOverloaded
+        expr: rate(onelog_refused_requests_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests per second"
+          description: "The status page shows whether one shard is hot. Otherwise add nodes."
+      - alert: OneLogFrequentElections
+        expr: sum by (job) (increase(onelog_elections_total[5m])) >= 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Elections have continued for 15 minutes"
+          description: "Load alone causes none. Look for a node that restarts or pauses, and for packet loss."
+
+  - name: onelog-data
+    rules:
+      - alert: OneLogReplicaDiverged
+        expr: increase(onelog_scrub_shards_total{result="divergent"}[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The scrub found replicas with different checksums"
+          description: "The log of {{ $labels.instance }} names the shard. Run 'onelog verify', and check the hardware."
+      - alert: OneLogRepairIncomplete
+        expr: max by (job) (onelog_controller_unsettled_shards) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have differed from their placement for 2 hours"
+          description: "Run 'onelog status' to find the nodes that they wait for."
+      - alert: OneLogReplicaLagging
+        expr: onelog_max_lag_entries > 100000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A follower of {{ $labels.instance }} lacks {{ $value }} entries"
+          description: "'onelog status' names the follower."
+
+  - name: onelog-resources
+    rules:
+      - alert: OneLogSlowWrites
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(onelog_request_stage_duration_seconds_bucket{type="write",stage="total"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of writes is {{ $value | humanizeDuration }}"
+          description: "Compare the stages: queue means CPU, engine_read means cold reads, and commit means log disks or the network."
+      - alert: OneLogSlowSyncs
+        expr: histogram_quantile(0.99, rate(onelog_log_sync_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of log syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          description: "Check the disk, and drain the node if it is failing."
+      - alert: OneLogShardNotFlushing
+        expr: onelog_throttled_shards > 0 or onelog_pinning_shards > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards on {{ $labels.instance }} are throttled or hold back log truncation"
+          description: "'onelog status' names them. Check the disk's free space and write rate."
+      - alert: OneLogLogOverBudget
+        expr: onelog_log_replay_bytes > 1.5 * onelog_log_replay_budget_bytes or onelog_log_size_bytes > 1.5 * onelog_log_retention_budget_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of {{ $labels.instance }} exceeds a budget"
+          description: "A restart will take longer than planned. Check the disk's free space and write rate."
+      - alert: OneLogMemoryOverBudget
+        expr: process_resident_memory_bytes > 1.2 * onelog_memory_budget_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanize1024 }}B of memory"
+          description: "Take a heap profile from /debug/pprof/heap."
+      - alert: OneLogCertificateExpiring
+        expr: onelog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          description: "Replace its files. The node reloads them without a restart."

@@ -1,0 +1,125 @@
+//go:build external
+
+// This test needs chromium on PATH.
+
+package monitoring_test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/launcher"
+	"github.com/go-rod/rod/lib/proto"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/devcluster"
+)
+
+// browserTab records what its page requests, and the errors that the browser reports.
+type browserTab struct {
+	t    *testing.T
+	page *rod.Page
+
+	mutex                   sync.Mutex
+	requestedURLs, failures []string
+}
+
+func openBrowserTab(t *testing.T) *browserTab {
+	binary, err := exec.LookPath("chromium")
+	require.NoError(t, err)
+	process := launcher.New().Bin(binary).Leakless(false).NoSandbox(os.Geteuid() == 0).
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update")
+	controlURL, err := process.Launch()
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		process.Kill()
+		process.Cleanup()
+	})
+	browser := rod.New().ControlURL(controlURL).Context(t.Context())
+	require.NoError(t, browser.Connect())
+	tab := &browserTab{t: t}
+	tab.page, err = browser.Page(proto.TargetCreateTarget{})
+	require.NoError(t, err)
+	record := func(list *[]string, text string) {
+		tab.mutex.Lock()
+		defer tab.mutex.Unlock()
+		*list = append(*list, text)
+	}
+	go tab.page.EachEvent(
+		func(event *proto.NetworkRequestWillBeSent) { record(&tab.requestedURLs, event.Request.URL) },
+		func(event *proto.LogEntryAdded) { record(&tab.failures, event.Entry.Text) },
+		func(event *proto.RuntimeExceptionThrown) { record(&tab.failures, event.ExceptionDetails.Text) },
+	)()
+	return tab
+}
+
+// waitForText waits until the visible text of the first element of selector matches pattern.
+func (b *browserTab) waitForText(selector, pattern string) {
+	b.t.Helper()
+	require.EventuallyWithT(b.t, func(c *assert.CollectT) {
+		text, err := b.page.Eval(`(selector) => { const e = document.querySelector(selector); return e?.checkVisibility() ? e.innerText : "" }`, selector)
+		require.NoError(c, err)
+		require.Regexp(c, pattern, text.Value.Str())
+	}, waitTimeout, 100*time.Millisecond, selector)
+}
+
+func (b *browserTab) requireTrue(expression string) {
+	b.t.Helper()
+	result, err := b.page.Eval("() => " + expression)
+	require.NoError(b.t, err)
+	require.True(b.t, result.Value.Bool(), expression)
+}
+
+func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
+	const markup = `<b>&amp;"'</b>`
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 8, ServerArguments: []string{"--cluster-name", markup}})
+	tab, baseURL := openBrowserTab(t), "http://"+nodes.GetNodes()[0].HTTPAddress+"/"
+	require.NoError(t, tab.page.Navigate(baseURL))
+	require.NoError(t, tab.page.WaitLoad())
+	tab.waitForText("#verdict", "^All shards healthy$")
+	tab.waitForText("#cluster-name", "^"+markup+"$")
+	tab.waitForText("#write-rate", "^0$")
+	tab.requireTrue(`document.querySelector("b") === null && document.querySelectorAll("#shard-map .healthy").length === 9`)
+	tab.requireTrue(`getComputedStyle(document.querySelector("#shard-map")).display === "flex"`)
+
+	load := nodes.StartLoad()
+	tab.waitForText("#write-rate", "^[1-9]")
+	tab.waitForText("#write-latency", `^≤ [0-9.]+ m?s$`)
+	tab.waitForText("#hot-shards tbody tr", "3 of 3")
+	load.Stop()
+
+	require.NoError(t, nodes.Kill(3))
+	tab.waitForText("#verdict", "^9 under-replicated shards$")
+	tab.waitForText("#ready-nodes", "^2 of 3$")
+	tab.waitForText("#nodes tbody tr", `^3\s(?s:.*)unreachable`)
+	require.NoError(t, nodes.Pause(2))
+	tab.waitForText("#verdict", "^9 leaderless shards$")
+
+	tab.mutex.Lock()
+	assert.Empty(t, tab.failures)
+	assert.Contains(t, tab.requestedURLs, baseURL+"assets/status.js")
+	for _, url := range tab.requestedURLs {
+		assert.True(t, strings.HasPrefix(url, baseURL), url)
+	}
+	tab.mutex.Unlock()
+
+	require.NoError(t, nodes.Kill(1))
+	tab.waitForText("#stale", "does not answer")
+	for id := range uint32(3) {
+		require.NoError(t, nodes.Restart(id+1))
+	}
+	tab.waitForText("#verdict", "^All shards healthy$")
+	tab.waitForText("#stale", "^$")
+
+	empty, err := nodes.AddNode(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, tab.page.Navigate("http://"+empty.HTTPAddress))
+	tab.waitForText("#verdict", "knows no cluster")
+}

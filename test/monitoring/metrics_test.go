@@ -1,0 +1,163 @@
+// Package monitoring_test checks the metrics, the alert rules and the status
+// page against real node processes.
+package monitoring_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+)
+
+const waitTimeout = time.Minute
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+func fetchPath(t require.TestingT, node devcluster.Node, config *tls.Config, path string) (statusCode int, body string) {
+	scheme := "http://"
+	if config != nil {
+		scheme = "https://"
+	}
+	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: waitTimeout}
+	response, err := httpClient.Get(scheme + node.HTTPAddress + path)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+// sumMetrics returns the sum over nodes of each series, by name with labels.
+func sumMetrics(t require.TestingT, config *tls.Config, nodes ...devcluster.Node) map[string]float64 {
+	sums := map[string]float64{}
+	for _, node := range nodes {
+		statusCode, body := fetchPath(t, node, config, "/metrics")
+		require.Equal(t, http.StatusOK, statusCode, body)
+		for line := range strings.Lines(body) {
+			if separator := strings.LastIndexByte(line, ' '); line[0] != '#' {
+				value, err := strconv.ParseFloat(strings.TrimSpace(line[separator:]), 64)
+				require.NoError(t, err, line)
+				sums[line[:separator]] += value
+			}
+		}
+	}
+	return sums
+}
+
+// startSecureCluster returns a cluster with TLS, and a loader of its certificates by name.
+func startSecureCluster(t *testing.T) (*clustertest.Cluster, func(name string) *tls.Config) {
+	directory := t.TempDir()
+	nodes := clustertest.Start(t, devcluster.Options{DataDirectory: directory, NodeCount: 3, ReplicaCount: 3, TLS: true})
+	nodes.RequireSuccess("cert", "client", "reader", "--dir", filepath.Join(directory, "certs"), "--read", "a")
+	return nodes, func(name string) *tls.Config {
+		config, err := devcluster.GetCertificateFiles(directory, name).LoadClientConfig()
+		require.NoError(t, err)
+		return config
+	}
+}
+
+var (
+	selectorPattern = regexp.MustCompile(`\b((?:onelog|process)_\w+)(\{[^}]*\})?`)
+	matcherPattern  = regexp.MustCompile(`(\w+)=~?"([^"]*)"`)
+)
+
+func TestAlertRulesAndManual_NameOnlyExistingSeries(t *testing.T) {
+	nodes, loadConfig := startSecureCluster(t)
+	var series []string
+	for name := range sumMetrics(t, loadConfig("reader"), nodes.GetNodes()[0]) {
+		series = append(series, name)
+	}
+	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		selectors := selectorPattern.FindAllStringSubmatch(string(content), -1)
+		require.NotEmpty(t, selectors, path)
+		for _, selector := range selectors {
+			matching := slices.DeleteFunc(slices.Clone(series), func(candidate string) bool {
+				name, _, _ := strings.Cut(candidate, "{")
+				// The manual names a histogram without a suffix.
+				return name != selector[1] && (name != selector[1]+"_bucket" || filepath.Ext(path) != ".md")
+			})
+			assert.NotEmpty(t, matching, "%s in %s", selector[0], path)
+			for _, matcher := range matcherPattern.FindAllStringSubmatch(selector[2], -1) {
+				for value := range strings.SplitSeq(matcher[2], "|") {
+					assert.Contains(t, strings.Join(matching, "\n"), fmt.Sprintf("%s=%q", matcher[1], value), "%s in %s", selector[0], path)
+				}
+			}
+		}
+	}
+}
+
+func TestMetrics_FollowLoadAndALostMajority(t *testing.T) {
+	const shardCount = 8
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: shardCount})
+	store := nodes.NewClient()
+	getStage := func(sums map[string]float64, suffix, requestType, stage string) float64 {
+		return sums[fmt.Sprintf("onelog_request_stage_duration_seconds_%s{stage=%q,type=%q}", suffix, stage, requestType)]
+	}
+	var sums map[string]float64
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		for range 100 {
+			_, err := store.Increment(t.Context(), "{a}/counter", 1)
+			require.NoError(c, err)
+			_, err = store.ScanPage(t.Context(), "{a}/", "", 1, client.WithConsistency(client.Linearizable))
+			require.NoError(c, err)
+		}
+		sums = sumMetrics(c, nil, nodes.GetNodes()...)
+		require.Positive(c, getStage(sums, "count", "write", "total"))
+		require.Positive(c, getStage(sums, "count", "read", "total"))
+		require.EqualValues(c, shardCount+1, sums["onelog_leaders"])
+	}, waitTimeout, time.Millisecond)
+
+	for requestType, stages := range map[string][]string{"write": {"queue", "commit"}, "read": {"queue", "engine_read", "read_confirmation"}} {
+		stageSum := 0.0
+		for _, stage := range []string{"queue", "engine_read", "commit", "read_confirmation"} {
+			stageSum += getStage(sums, "sum", requestType, stage)
+		}
+		require.InEpsilon(t, getStage(sums, "sum", requestType, "total"), stageSum, 1e-6, requestType)
+		for _, stage := range stages {
+			require.Equal(t, getStage(sums, "count", requestType, "total"), getStage(sums, "count", requestType, stage), "%s %s", requestType, stage)
+		}
+	}
+	require.Zero(t, getStage(sums, "count", "write", "read_confirmation"))
+	require.EqualValues(t, 3*(shardCount+1), sums["onelog_replicas"])
+	require.Zero(t, sums[`onelog_device_written_bytes_total{cause="engine_wal"}`])
+	for _, name := range []string{
+		`onelog_device_written_bytes_total{cause="log_payload"}`, "onelog_log_sync_batch_bytes_sum", "onelog_log_sync_duration_seconds_sum",
+		"onelog_log_size_bytes", "onelog_log_replay_bytes", "onelog_elections_total",
+	} {
+		require.Positive(t, sums[name], name)
+	}
+
+	require.NoError(t, nodes.Kill(2))
+	require.NoError(t, nodes.Kill(3))
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		require.EqualValues(c, shardCount+1, sumMetrics(c, nil, nodes.GetNodes()[0])["onelog_leaderless_shards"])
+	}, waitTimeout, 100*time.Millisecond)
+}
+
+func TestStatusPage_RequiresAnAdministratorUnderTLS(t *testing.T) {
+	nodes, loadConfig := startSecureCluster(t)
+	statusCode, body := fetchPath(t, nodes.GetNodes()[0], loadConfig("reader"), "/")
+	require.Equal(t, http.StatusForbidden, statusCode, body)
+	statusCode, body = fetchPath(t, nodes.GetNodes()[0], loadConfig("admin"), "/")
+	require.Equal(t, http.StatusOK, statusCode, body)
+	require.Contains(t, body, nodes.GetNodes()[2].ClientAddress)
+	require.NotContains(t, body, "unreachable")
+}
