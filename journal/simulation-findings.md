@@ -34,7 +34,7 @@ recovered.
 
 Fix: a membership change returns only after one more entry has committed. Test: `TestRemoval_OnAnIdleShardSurvivesPowerLossOnAllNodes`.
 
-Remaining: the controller can also learn of the removal from a status poll in the one commit latency before that entry, and erase at once.
+The controller could also see the removal in a status just before that entry, and erase at once. 33ce3ae makes it wait.
 
 ## 5. The old-disk check deadlocked on an outdated membership
 
@@ -63,3 +63,7 @@ that stopped simulated time. A reset now follows the data.
 | 900 | reads from every node, 1 replica, 7 nodes | none |
 | 800 | rapid faults, flushes held for the whole run | bug 4 twice, bug 5 |
 | 1,500 | | the hang above |
+| 1,800 | | none |
+
+The last run (seeds 5001 to 6800, at 79b595a) checked 4.8 million operations through 1.4 million flushes, 700,000 truncated segments, 30,000 elections,
+24,000 membership changes and 9,900 snapshots.

@@ -52,8 +52,8 @@ Nearly everything passed at the first run, so I injected bugs with `go test -ove
 | Vote not stored | 0 of 60 | | yes, added for it |
 | Flush without waiting for the log's sync | 0 of 60 | | no |
 
-Random schedules alone missed six of the sixteen, so a count of passing seeds proves less than it suggests. The unconfirmed read was at 0 of 30 until the workload
-got a client that reads from every node and keeps the oldest answer. The last row is probably harmless, because recovery resets a log that is behind the tables.
+Random schedules alone missed six of the sixteen, so a count of passing seeds proves less than it suggests. A client that reads from every node and keeps the oldest
+answer moved the unconfirmed read only from 0 of 30 to 1 of 60: a cut-off leader notices as soon as its followers do. The last row is probably harmless, because recovery resets a log that is behind the tables.
 
 Two scenarios were wrong at first. The full-disk test expected an error, but the node freed log segments and carried on; now another writer takes every freed
 byte. The snapshot test saw 100 to 109 ms in 7 of 30 seeds, at the follower's crash and not during a transfer: its 32 KiB values exceeded a 64 KiB memtable budget.
