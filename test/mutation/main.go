@@ -103,12 +103,12 @@ func runMutations(ctx context.Context, names []string, parallelism int, outputDi
 		for _, test := range current.tests {
 			group.Go(func() error {
 				output, hasFailed, err := runTest(ctx, filepath.Join(workDirectory, current.name), test)
-				if err == nil && outputDirectory != "" {
+				if outputDirectory != "" {
 					path := filepath.Join(outputDirectory, current.name+"."+strings.ReplaceAll(test.name, "/", ".")+".log")
-					err = errors.Join(os.MkdirAll(outputDirectory, 0o755), os.WriteFile(path, []byte(output), 0o644))
+					err = errors.Join(err, os.MkdirAll(outputDirectory, 0o755), os.WriteFile(path, []byte(output), 0o644))
 				}
 				if err != nil {
-					return fmt.Errorf("run %s with mutation %s: %w\n%s", test.name, current.name, err, output)
+					return fmt.Errorf("run %s with mutation %s: %w\n%.4000s", test.name, current.name, err, output)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()

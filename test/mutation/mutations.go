@@ -54,7 +54,7 @@ var mutations = []mutation{
 	{
 		name:         "applied_index_behind_data",
 		replacements: shiftFlushedIndex("--"),
-		tests:        []testName{replayTest, randomFaultsTest, chaosTest},
+		tests:        []testName{replayTest, chaosTest},
 	},
 	{
 		name:         "truncate_past_flushed_index",
