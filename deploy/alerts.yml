@@ -9,6 +9,21 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no leader that {{ $labels.instance }} can reach"
           description: "Run 'onelog status', and restore the nodes that are down. If it is healthy elsewhere, this node is partitioned."
+      # The previous rule is silent for a shard whose replicas are all down.
+      - alert: OneLogLeadersMissing
+        expr: max by (job) (onelog_cluster_shards) - sum by (job) (onelog_leaders) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards have no leader among the scraped nodes"
+          description: "Run 'onelog status'. If it is healthy, Prometheus does not scrape every node."
+      - alert: OneLogClusterDown
+        expr: max by (job) (up{job="onelog"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers"
+          description: "Check the nodes, the network and the certificate of Prometheus."
       - alert: OneLogNodeDown
         expr: up{job="onelog"} == 0
         for: 2m

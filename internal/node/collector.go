@@ -38,6 +38,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	sink.sendReadiness(status.Ready)
 	sink.sendNodeGauges(status, &c.node.config)
+	sink.sendGauge("cluster_shards", "Shards of the cluster, including the metadata group.", uint64(len(c.node.LoadTopology().GetShards())))
 	sink.sendReplicaGauges(status)
 	sink.sendCounters(status.Counters)
 }

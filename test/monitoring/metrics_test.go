@@ -137,6 +137,7 @@ func TestMetrics_FollowLoadAndALostMajority(t *testing.T) {
 	}
 	require.Zero(t, getStage(sums, "count", "write", "read_confirmation"))
 	require.EqualValues(t, 3*(shardCount+1), sums["onelog_replicas"])
+	require.EqualValues(t, 3*(shardCount+1), sums["onelog_cluster_shards"])
 	require.Zero(t, sums[`onelog_device_written_bytes_total{cause="engine_wal"}`])
 	for _, name := range []string{
 		`onelog_device_written_bytes_total{cause="log_payload"}`, "onelog_log_sync_batch_bytes_sum", "onelog_log_sync_duration_seconds_sum",

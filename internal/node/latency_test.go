@@ -1,0 +1,30 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/replica"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// BenchmarkTraces reports the cost of tracing per request, without the stage changes of a replica.
+func BenchmarkTraces(b *testing.B) {
+	m, err := newMetrics(&Node{})
+	require.NoError(b, err)
+	tasks, response := make([]replica.Task, 8), &onelogv1.Response{}
+	for index := range tasks {
+		tasks[index].Shard = 1
+	}
+	for b.Loop() {
+		startTraces(tasks)
+		for index := range tasks {
+			if task := &tasks[index]; task.Trace != nil {
+				m.observeTrace(task, response)
+				task.Trace = nil
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(tasks)), "ns/request")
+}
