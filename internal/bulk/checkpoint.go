@@ -41,7 +41,7 @@ func OpenCheckpoint(fs disk.FS, path string, clusterID uint64, restart bool) (*C
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 	case err != nil:
-		return nil, fmt.Errorf("%s is not a usable checkpoint; remove it or name another file: %w", path, err)
+		return nil, fmt.Errorf("%s is not a checkpoint, or is damaged: %w", path, err)
 	case restart:
 	case stored.ClusterID != clusterID:
 		return nil, fmt.Errorf("checkpoint %s belongs to another cluster", path)

@@ -110,7 +110,7 @@ func TestImport_ResumesAfterAnInvalidLineUnderLoadWithANodeDown(t *testing.T) {
 	writeInput(slices.Replace(slices.Clone(lines), invalidIndex, invalidIndex+1, "{\"key\": \"x\"}\n"))
 	target.RequireFailure("line 70001: value or value_base64 is missing", "import", "--check", path)
 	target.RequireFailure("not found", "get", "imported/0")
-	target.RequireFailure("line 70001: value or value_base64 is missing\nThe same command resumes after line 65536", "import", path)
+	target.RequireFailure("line 70001: value or value_base64 is missing or null\nThe same command resumes after line 65536", "import", path)
 	writeInput(lines[1:])
 	target.RequireFailure("--restart", "import", path)
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -100,9 +101,9 @@ func (d *lineDecoder) decodeLine(line []byte) (record, uint16, error) {
 	case err != nil:
 		return record{}, 0, err
 	case r.key == nil:
-		return record{}, 0, errors.New("key or key_base64 is missing")
+		return record{}, 0, errors.New("key or key_base64 is missing or null")
 	case r.value == nil:
-		return record{}, 0, errors.New("value or value_base64 is missing")
+		return record{}, 0, errors.New("value or value_base64 is missing or null")
 	case r.ttlMs != 0 && r.expiresAtMs != 0:
 		return record{}, 0, errors.New("ttl and expires_at exclude each other")
 	case r.idempotencyKey != nil && (len(r.idempotencyKey) == 0 || r.version != 0):
@@ -209,7 +210,8 @@ func (d *lineDecoder) decodeText(value jsontext.Value) []byte {
 
 // parseExpiry rounds up to milliseconds, so that nothing expires early.
 func parseExpiry(text string) (uint64, error) {
-	expiry, err := time.Parse(time.RFC3339, text)
+	// RFC 3339 allows a space in place of the T, and SQL dumps use it.
+	expiry, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1))
 	if err != nil {
 		return 0, fmt.Errorf("expires_at %.40q is not an RFC 3339 time with a zone, such as 2030-01-31T12:00:00Z", text)
 	}

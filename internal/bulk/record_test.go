@@ -19,7 +19,7 @@ var validLines = map[string]record{
 	`{ "value" : "\u00e9\ud83d\ude00\n" , "key" : "\u0000" }`:                {key: []byte{0}, value: []byte("é😀\n")},
 	`{"key":7,"value":-9223372036854775808,"ttl":null,"value_base64":null}`:  {key: []byte("7"), value: []byte("-9223372036854775808")},
 	`{"key_base64":"/wA=","value_base64":"","ttl":"1.5s"}`:                   {key: []byte{0xff, 0}, value: []byte{}, ttlMs: 1500},
-	`{"key":"a","value":"b","expires_at":"1970-01-01T01:00:01.0001+01:00"}`:  {key: []byte("a"), value: []byte("b"), expiresAtMs: 1001},
+	`{"key":"a","value":"b","expires_at":"1970-01-01 01:00:01.0001+01:00"}`:  {key: []byte("a"), value: []byte("b"), expiresAtMs: 1001},
 	`{"key":"a","value":"b","version":"9007199254740993","expires_at":null}`: {key: []byte("a"), value: []byte("b"), version: 9007199254740993},
 	`{"key":"a","idempotency_key":"p","value":"0123456789abcdef\u0010\u0001\u001a\u0000","expires_at":"1970-01-01T00:00:01Z"}`: {
 		key: []byte("a"), idempotencyKey: []byte("p"), value: []byte(storedResult), version: 1, expiresAtMs: 1000,
