@@ -91,7 +91,7 @@ const (
 	// minValueSize holds the stamp from which a value is regenerated.
 	minValueSize = 8
 	// generatorRate is the request rate that one generator sustains with slack.
-	generatorRate = 200_000
+	generatorRate = 80_000
 )
 
 // AddFlags binds the fields that every load command has to flags.
@@ -158,7 +158,7 @@ func newPlan(c Config) (plan, error) {
 	p := plan{c, w}
 	inFlight, generatorCount := openLoopInFlight, int(math.Ceil(w.getRequestRate(c.Rate)/generatorRate))
 	if c.Rate == 0 {
-		inFlight, generatorCount = saturationInFlight, 4
+		inFlight, generatorCount = saturationInFlight, 16
 	}
 	p.MaxInFlight = cmp.Or(c.MaxInFlight, p.limitInFlight(inFlight))
 	p.GeneratorCount = min(cmp.Or(c.GeneratorCount, min(generatorCount, max(runtime.GOMAXPROCS(0)/2, 1))), p.MaxInFlight)
