@@ -229,7 +229,7 @@ func (s *store) checkHealth() (flags transport.Flags) {
 	stall, err := s.log.GetStall()
 	stalled := stall > maxLogStall || err != nil
 	s.logStalled.Store(stalled)
-	if unfit := stalled || s.stopping.Load(); s.unfit.Swap(unfit) != unfit {
+	if unfit := stalled || s.stopping.Load() || s.flushProblem.Load() != nil; s.unfit.Swap(unfit) != unfit {
 		if stalled {
 			s.logger.Warn("the log is stalled; handing over leadership", "stall", stall, "error", err)
 		}

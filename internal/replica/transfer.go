@@ -15,7 +15,11 @@ const (
 	// before it gets the leadership back.
 	preferredStableTicks = 20
 	// throttledTicks is how long a leader that cannot flush keeps the leadership.
-	throttledTicks = 10
+	// A bulk load throttles every node in turn for shorter times, and moving
+	// leaders then only adds load.
+	throttledTicks = 60
+	// recoveryTicks is the further wait for a preferred node that was throttled.
+	recoveryTicks = 100
 )
 
 // transfer is a leadership transfer. New requests wait from its start, and the
@@ -89,8 +93,10 @@ func (r *Replica) tickTransfer() (busy bool) {
 	if preferred == nil || preferred.link == nil || !preferred.isLive() {
 		return t.throttledTicks > 0
 	}
-	if preferred.stableTicks++; !r.canLead(preferred, r.hardState.Commit) || preferred.link.GetFlags()&transport.FlagReady == 0 {
-		preferred.stableTicks = 0
+	if preferred.stableTicks++; preferred.throttled {
+		preferred.stableTicks = -recoveryTicks
+	} else if !r.canLead(preferred, r.hardState.Commit) || preferred.link.GetFlags()&transport.FlagReady == 0 {
+		preferred.stableTicks = min(preferred.stableTicks, 0)
 	}
 	// The shard ID spreads a node's transfers over a second.
 	if preferred.stableTicks >= preferredStableTicks+int(r.shard%preferredStableTicks) {

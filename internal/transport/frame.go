@@ -35,7 +35,7 @@ var (
 type Flags uint8
 
 const (
-	// FlagUnfit means that the node should not lead: it is stopping, or its log is stalled.
+	// FlagUnfit means that the node should not lead: it is stopping, or its disk is stalled or full.
 	FlagUnfit Flags = 1 << iota
 	// FlagReady means that all the node's replicas have caught up.
 	FlagReady
