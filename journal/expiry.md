@@ -1,0 +1,51 @@
+# Reclaiming expired records
+
+## Problem
+
+A quarter of the writes create a token with a TTL between a minute and a day: 7,000 per second on each node, about 39 of the 65 bytes that a node flushes per write. Tokens share their account's hash tag, so they are interleaved with balances and holds that never expire. Pebble has no compaction filter.
+
+## Options
+
+Bytes are table bytes per replica write, from `bench/engines`. `engine-compaction.md` describes the method.
+
+| Option | Cost | Evidence |
+|---|---|---|
+| Never reclaim | 60 bytes at small size, and unbounded space | Measured |
+| **Expiry index:** a second key ordered by time, and a sweep that writes a tombstone per token | The index entry and the tombstone pass through flush and compaction, and so does the dead token until its tombstone meets it. A correct sweep must also look up each token, which may have been overwritten, on every replica: 0.25 lookups per write at 15 µs or more, twice the engine's whole write cost. | Measured only in the conventional engine, and without those lookups: 220 to 280 bytes at small size, 680 at 20 GB |
+| **Expiry buckets:** the key starts with a time bucket, which is excised whole | Reclaiming is free. But a lookup does not know the bucket and must probe each live one (16 or more for 6% of space overhead), scans must merge them, and a key that changes its TTL needs a tombstone in its old bucket, which a follower cannot find without a read. | Calculated: about 200 bytes at 20 GB with short TTLs (65 flush, and 26 bytes of account records compacted 5 times). No gain with long TTLs, where the buckets need compactions of their own. |
+| **Rewrite:** copy a shard without its expired records and swap it in with `IngestAndExcise` | No index, tombstone or lookup, and no change to the key format. It copies the live data, (1-p)/p bytes per expired byte at a threshold p, but that copy is also the last level's compaction. | Measured: 78 bytes at small size, 270 at 21 GB |
+
+The rewrite was chosen. Buckets would write less for short TTLs beside large permanent data, but would slow every lookup and need reads on followers.
+
+## Knowing when to rewrite
+
+| Estimate | Result |
+|---|---|
+| A table property | Not possible: compactions do not pass values to property collectors. |
+| Sampling | Not built. Within a slot, keys sort by name, so a sample from its start is biased, and a whole slot is 90 MB on a node of 667 GB. |
+| **A histogram in the state key** | Each flush adds its records' sizes by expiry time, in buckets of at most 1/16 of the remaining TTL. It is written anyway, atomically with the data, and costs no reads. |
+
+The histogram overestimates when a record with a TTL is overwritten. That can only cause an early rewrite, and at most one per threshold's worth of flushed bytes. A deletion counts only its key's size, so the space of large deleted values waits for ordinary compaction.
+
+## Threshold
+
+Small size, one run each, on a shared machine. CPU is per replica write and includes 0.4 µs of workload generation.
+
+| Threshold | Expiry bytes | CPU µs | Mean table size, MB |
+|---|---|---|---|
+| 15%, at least 1 MiB | 61 | 2.9 | 591 |
+| 25% | 55 | 2.8 | 581 |
+| 40% | 16 | 1.9 | 801 |
+| **20%, at least 2 MiB** (16 KiB blocks) | 37 | 1.8 | 680 |
+| 20%, at least 3 MiB (16 KiB blocks) | 29 | 1.6 | 828 |
+
+A small shard gains most from a high threshold and a large one pays most for it in space, hence a percentage with an absolute floor. At 21 GB, 20% costs 122 bytes. The 15% setting cost 179 in a model of one eighth the size.
+
+## What went wrong
+
+- **Starvation.** At first, compactions had priority whenever level 0 was deep. Under a saturating load expiry then wrote 10 bytes per write instead of about 100, and 2.5 GB of data grew to 5 GB. The two now alternate.
+- **A measurement that was too good.** The first run at 20 GB showed 74 expiry bytes per write. It had ended before the colder shards' first rewrite. A cycle takes about 200 million writes, so the reported run has 360 million.
+- **A full disk stopped expiry,** because only a flush triggered it. The first refused flush now checks every shard, at a quarter of the threshold. Records that expire later stay until a flush advances the shard's flushed time.
+- **Readers missed live records** during a rewrite: see `engine-pebble.md`.
+
+A record that has expired by its flush is written as a tombstone, since an older value of its key may exist. Proving otherwise would cost a lookup to save 20 bytes.
