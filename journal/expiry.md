@@ -11,7 +11,7 @@ Bytes are table bytes per replica write, from `bench/engines`. `engine-compactio
 | Option | Cost | Evidence |
 |---|---|---|
 | Never reclaim | 60 bytes at small size, and unbounded space | Measured |
-| **Expiry index:** a second key ordered by time, and a sweep that writes a tombstone per token | The index entry and the tombstone pass through flush and compaction, and so does the dead token until its tombstone meets it. A correct sweep must also look up each token, which may have been overwritten, on every replica: 0.25 lookups per write at 15 µs or more, twice the engine's whole write cost. | Measured only in the conventional engine, and without those lookups: 220 to 280 bytes at small size, 680 at 20 GB |
+| **Expiry index:** a second key ordered by time, and a sweep that writes a tombstone per token | The index entry and the tombstone pass through flush and compaction, and so does the dead token until its tombstone meets it. A correct sweep must also look up each token, which may have been overwritten, on every replica: 0.25 lookups per write at 15 µs or more, twice the engine's whole write cost. | Measured only in the conventional engine, and without those lookups: 170 to 280 bytes at small size, 640 at 20 GB |
 | **Expiry buckets:** the key starts with a time bucket, which is excised whole | Reclaiming is free. But a lookup does not know the bucket and must probe each live one (16 or more for 6% of space overhead), scans must merge them, and a key that changes its TTL needs a tombstone in its old bucket, which a follower cannot find without a read. | Calculated: about 200 bytes at 20 GB with short TTLs (65 flush, and 26 bytes of account records compacted 5 times). No gain with long TTLs, where the buckets need compactions of their own. |
 | **Rewrite:** copy a shard without its expired records and swap it in with `IngestAndExcise` | No index, tombstone or lookup, and no change to the key format. It copies the live data, (1-p)/p bytes per expired byte at a threshold p, but that copy is also the last level's compaction. | Measured: 78 bytes at small size, 270 at 21 GB |
 
@@ -29,7 +29,7 @@ The histogram overestimates when a record with a TTL is overwritten. That can on
 
 ## Threshold
 
-Small size, one run each, on a shared machine. CPU is per replica write and includes 0.4 µs of workload generation.
+Small size, one run each, on a shared machine. CPU is per replica write and includes about 0.6 µs of workload generation.
 
 | Threshold | Expiry bytes | CPU µs | Mean table size, MB |
 |---|---|---|---|

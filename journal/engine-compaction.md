@@ -1,0 +1,83 @@
+# Ingestion against conventional batches, and level sizing
+
+## Problem
+
+The design's engine figures came from under 1 GB of data. Compaction at real size would dominate wear, and might cancel the gain of having no WAL. The target is 40% fewer device bytes than double logging.
+
+## Method
+
+`bench/engines` drives one node's share of the payments workload into one of three variants: 167 shards, Zipf 0.99 accounts, 192 MiB of memtables, a token TTL of 2 minutes at 27,800 writes per second of shard time, and a leader's fifth of the lookups.
+
+    CGO_ENABLED=0 go run ./bench/engines -dir D -variant ingest
+    CGO_ENABLED=0 go run ./bench/engines -dir D -variant ingest -accounts 65000000 -evict-page-cache -lookup-sampling 40 -warmup 200000000 -writes 160000000
+    CGO_ENABLED=0 go run ./bench/engines -dir D -variant nowal -accounts 75000000 -evict-page-cache -lookup-sampling 8 -cache-size 1073741824 -level0-depth 8 -base-level-factor 1 -warmup 25000000 -writes 25000000
+
+- The conventional variants write batches of 32 writes with an applied index per shard, and expire tokens through an index. Two things favor them: their WAL is never synced by a commit, so it has no padding, and their sweep does not check whether a token was overwritten.
+- Figures are per replica write. "Device" is the kernel's count for the process. The Raft log is not in the benchmark; "with log" adds an assumed 230 bytes to every variant.
+- Memory is limited by a small block cache and by evicting the tables from the page cache every 2 s, not by a cgroup.
+- The machine was shared, at a load of 20 to 130 on 32 cores. Byte counts hardly depend on that, but CPU times are rough. They include about 0.6 µs of workload generation, and exclude lookups (`engine-lookups.md`).
+
+## Results
+
+Small size: 1.1 million accounts, about 700 MB of tables, three alternating runs. The conventional compaction figure varies because a run spans few compaction cycles.
+
+| Variant | WAL | Flush | Compaction | Expiry | Device | With log | CPU µs |
+|---|---|---|---|---|---|---|---|
+| Ingestion | 0 | 42 | 0 | 36-37 | 78 | 308 | 1.7-2.1 |
+| Batches, WAL on | 161 | 80 | 140-198 | included | 381-440 | 611-670 | 10.0-13.0 |
+| Batches, WAL off | 0 | 80 | 93-201 | included | 186-281 | 416-511 | 10.3-12.5 |
+
+At size, one run each, with each variant's best tuning:
+
+| Variant | Tables, GB | WAL | Flush | Compaction | Expiry | Device | With log | CPU µs |
+|---|---|---|---|---|---|---|---|---|
+| Ingestion | 21.5 | 0 | 65 | 80 | 122 | about 270 | 500 | 4.0 |
+| Batches, WAL on | 20.7 | 167 | 101 | 580 | included | 848 | 1,078 | 19.0 |
+| Batches, WAL off | 20.6 | 0 | 98 | 536 | included | 638 | 868 | 19.8 |
+
+The ingestion row sums the engine's counters over one whole cycle of rewrites, from write 157 million to 360 million. The program's own window, from 200 million on, gave 250 device bytes. The WAL-on run had 4 KiB blocks; with the other run's 16 KiB it would write about 805.
+
+Ingestion is 50 to 54% below double logging at small size and 52 to 54% at 20 GB. With the WAL merely off, the conventional engine is 19% below at that size. Nothing above 24 GB was measured.
+
+With a long TTL (800 s, so that live tokens exceed the accounts; 1.7 GB of tables and 24 MiB of memtables), ingestion wrote 268 bytes and double logging 780.
+
+CPU at size, from profiles, in µs per write:
+
+| Variant | Memtable or batch commit | Flush | Compaction | Expiry |
+|---|---|---|---|---|
+| Ingestion | 0.3 | 0.7 | 0.6 | 1.0 |
+| Batches, WAL on | 8.9 | 1.5 | 5.3 | included |
+
+## Tuning
+
+The large runs take 10 minutes each, so most settings were tried on a model of one eighth the size: 9 million accounts and 24 MiB of memtables. "Base" is the size of the level below 0, in memtable budgets.
+
+| Variant | Size | Level 0 depth | Base | Rewrite at | Flush | Compaction | Expiry |
+|---|---|---|---|---|---|---|---|
+| Batches | Model | 8 | 16 | | 104 | 1,320 | |
+| Batches | Model | 8 | 4 | | 104 | 507 | |
+| Batches | Model | 8 | 1 | | 104 | 427 | |
+| Batches | Model | 2 | 1 | | 104 | 486 | |
+| Batches | 18 GB | 12 | 1 | | 98 | 830 | |
+| Batches | 18 GB | 12 | 2 | | 99 | 833 | |
+| Ingestion | Model | 8 | 32 | 15% | 72 | 111 | 179 |
+| Ingestion | 21.5 GB | **12** | **32** | **20%** | 65 | 80 | 122 |
+
+I did not find out why depth 12 is worse than 8 for batches. The last row changes the depth, the threshold and the block size together, so their separate gains at size are not measured.
+
+The two engines need opposite settings. Pebble's flushes are small and span all shards, so batches need a small base level and many levels. Ingestion needs a base level large enough that Pebble never compacts it into the last: the expiry rewrite does that merge, and drops the expired records in the same pass. Compaction outputs end at shard boundaries, so that no shard's compaction copies its neighbor.
+
+Small size, one change at a time, from 4 KiB blocks and MinLZ:
+
+| Change | Device bytes | CPU µs | Decision |
+|---|---|---|---|
+| None | 103 | 2.9 | |
+| No compression | 106 | 2.7 | Not taken. The benchmark's values are random, and real ones compress. |
+| Zstandard | 94 | 5.9 | Not taken: 3% of the total with the log, for twice the CPU. |
+| 16 KiB blocks | 102 | 2.9 | Taken: tables are 7% smaller and lookups cheaper. |
+
+Value separation was not measured. Pebble cannot ingest a table that refers to blob files, so flushes and rewrites could not use it. The benchmark has `-separate-values` for the conventional variants. Table size stayed at 8 MiB.
+
+## A wrong method
+
+The first runs wrote as fast as possible. Level 0 then sat at its stall limit, 18 to 21 tables deep, which halved the compaction bytes (706 instead of 1,320 in the first row) and starved expiry. A real node writes ten times more slowly and has no such backlog, so the driver now waits for maintenance.
