@@ -36,7 +36,8 @@ type Options struct {
 	Create bool
 	// CacheSize bounds the block cache and the key filters together.
 	CacheSize int64
-	// MemtableBudget is the node's total memtable size. The levels are sized by it.
+	// MemtableBudget is the node's total memtable size. The levels are sized by
+	// it, up to maxFlushRoundSize.
 	MemtableBudget int64
 	// Tuning is GetDefaultTuning if it is the zero value.
 	Tuning Tuning
@@ -109,7 +110,7 @@ func Open(options Options) (*Engine, error) {
 func newEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
-	options.MemtableBudget = cmp.Or(options.MemtableBudget, defaultMemtableBudget)
+	options.MemtableBudget = min(cmp.Or(options.MemtableBudget, maxFlushRoundSize), maxFlushRoundSize)
 	e := &Engine{
 		options:        options,
 		tuning:         cmp.Or(options.Tuning, GetDefaultTuning()),

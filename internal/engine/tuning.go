@@ -14,8 +14,11 @@ const (
 	// pebbleFormat is part of the disk format: changing it needs a new formatVersion.
 	pebbleFormat = pebble.FormatValueSeparation
 
-	defaultCacheSize      = 64 << 20
-	defaultMemtableBudget = 192 << 20
+	defaultCacheSize = 64 << 20
+	// maxFlushRoundSize is about what the default replay budget lets all shards
+	// accumulate between flushes, however large the memtable budget. A base level
+	// sized for more makes level 0 compact straight into the last level.
+	maxFlushRoundSize = 192 << 20
 
 	// The free-space reserve is the disk size over reserveDivisor, at most maxReserve.
 	reserveDivisor = 64
