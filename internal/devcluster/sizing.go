@@ -13,7 +13,7 @@ func getSizingArguments(nodeCount, hostCPUCount int, hostMemoryBytes uint64) []s
 	cpuCount, workerCount := min(hostCPUCount, 8), min(max(hostCPUCount/nodeCount/2, 1), 4)
 	cyclePause := "0"
 	if 2*nodeCount > hostCPUCount {
-		cyclePause = "4ms"
+		cyclePause = "8ms"
 	}
 	memoryMiB := min(max(int(hostMemoryBytes>>20)/3/nodeCount/100*100, 300), 3600)
 	logScale := max(memoryMiB/900, 1)

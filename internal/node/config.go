@@ -53,11 +53,17 @@ type Config struct {
 	WorkerCount                                         int
 
 	// MaxCyclePause lets a busy worker pause between cycles, so that each cycle
-	// carries more. With 45 nodes on 32 cores, 4 ms raises saturation and lowers
-	// the p99 near it. It is off by default, because a node with cores of its own
+	// carries more. With 45 nodes on 32 cores, 8 ms raises saturation by
+	// about a third. It is off by default, because a node with cores of its own
 	// would only gain latency. Set it when nodes compete for cores. See
 	// journal/group-commit.md.
 	MaxCyclePause time.Duration
+	// SpareSyncDelay lets the replicas that a majority does not need sync less
+	// often. 10 ms saves 30 to 40% of the log's padding. It is off by default,
+	// because a commit then waits for the slowest of three disks rather than the
+	// third of five. Set it when wear matters more than a millisecond. See
+	// journal/group-commit.md.
+	SpareSyncDelay time.Duration
 
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.
 	// Only fault tests set it.
@@ -93,8 +99,8 @@ func (c *Config) resolveDefaults() error {
 	if c.WorkerCount < 1 || c.WorkerCount > maxWorkerCount {
 		return fmt.Errorf("workers is %d, expected 1 to %d", c.WorkerCount, maxWorkerCount)
 	}
-	if c.MaxCyclePause < 0 || c.MaxCyclePause > maxCyclePauseLimit {
-		return fmt.Errorf("max-cycle-pause is %v, expected 0 to %v", c.MaxCyclePause, maxCyclePauseLimit)
+	if min(c.MaxCyclePause, c.SpareSyncDelay) < 0 || max(c.MaxCyclePause, c.SpareSyncDelay) > maxPacingDelay {
+		return fmt.Errorf("max-cycle-pause is %v and spare-sync-delay is %v, expected 0 to %v", c.MaxCyclePause, c.SpareSyncDelay, maxPacingDelay)
 	}
 	// Unflushed entries cannot leave the log, so retention covers them.
 	c.LogReplayBudget = min(c.LogReplayBudget, c.LogRetentionBudget)

@@ -88,10 +88,12 @@ func (w *worker) exceedsLimits(r *replica.Replica, percent int64) bool {
 
 func (w *worker) AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry) {
 	w.batch.Append(shard, state, entries)
+	w.pacer.needsSync = w.pacer.needsSync || !w.shards[shard].isSpare
 }
 
 func (w *worker) HoldResponse(r *replica.Replica, response *raftpb.Message) {
 	w.held = append(w.held, heldResponse{replica: r, response: response})
+	w.pacer.needsSync = w.pacer.needsSync || response.GetType() != raftpb.MsgAppResp || response.GetReject()
 }
 
 func (w *worker) LoadEntries(r *replica.Replica, low, high uint64) {

@@ -7,10 +7,12 @@ const (
 	// A leader with a slow disk then commits through its followers.
 	maxDeferralMs = 8
 	// minCyclePause is the resolution of the runtime's timers.
-	minCyclePause      = time.Millisecond
-	maxCyclePauseLimit = 20 * time.Millisecond
+	minCyclePause  = time.Millisecond
+	maxPacingDelay = 20 * time.Millisecond
 	// pauseFactor is the length of a pause, in durations of the cycle before it.
 	pauseFactor = 2
+	// spareRotationMs is how long the same nodes are spare, which evens out wear.
+	spareRotationMs = 60_000
 )
 
 // pacer decides when a worker's cycle ends.
@@ -28,6 +30,12 @@ type pacer struct {
 	busyDuration time.Duration
 	// hasPaused is set from a pause until the next input has been taken.
 	hasPaused bool
+
+	// needsSync is set if a commit may be waiting for the unsubmitted batch.
+	// Otherwise the batch waits until syncDeadline, if that is not 0.
+	needsSync    bool
+	syncDeadline int64
+	syncTimer    *time.Timer
 }
 
 func (p *pacer) beginInput() { p.inputTime = time.Now() }
@@ -53,4 +61,26 @@ func (p *pacer) endCycle(w *worker) {
 	if p.busyDuration, p.hasPaused = 0, pause >= minCyclePause; p.hasPaused {
 		time.Sleep(pause)
 	}
+}
+
+// delaysSync reports whether the batch can wait, because it holds only appends
+// that a majority of other nodes sync at once. Each sync pads to a block, and
+// at low load that padding is most of the disk's wear.
+func (p *pacer) delaysSync(w *worker) bool {
+	delay := w.store.config.SpareSyncDelay
+	if p.needsSync || delay <= 0 || w.batch.IsEmpty() {
+		return false
+	}
+	if p.syncDeadline == 0 {
+		p.syncDeadline = w.now + delay.Milliseconds()
+		p.syncTimer.Reset(delay)
+	}
+	return w.now < p.syncDeadline
+}
+
+func (p *pacer) endDelay() {
+	if p.syncDeadline != 0 {
+		p.syncTimer.Stop()
+	}
+	p.needsSync, p.syncDeadline = false, 0
 }

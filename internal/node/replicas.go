@@ -14,7 +14,9 @@ type hostedReplica struct {
 	*replica.Replica
 	span  keyspace.Span
 	dirty bool
-	flush flushState
+	// isSpare is Replica.IsSpare at the last tick.
+	isSpare bool
+	flush   flushState
 	// suspended is set while a snapshot or an erasure replaces the replica.
 	suspended bool
 	// recoveredIndex is the flushed index at the start, and replayedCount the entries after it.
@@ -109,7 +111,9 @@ func (w *worker) handleTick() (busy bool) {
 	if audits {
 		w.nextAudit = w.now + replica.AuditInterval.Milliseconds()
 	}
+	rotation := uint32(w.store.config.Clock.GetUnixMilli() / spareRotationMs)
 	for _, hosted := range w.replicas {
+		hosted.isSpare = w.store.config.SpareSyncDelay > 0 && hosted.IsSpare(rotation)
 		if audits {
 			hosted.Audit()
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/replica"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -12,6 +13,8 @@ const (
 	// maxAdmittedCount bounds a worker's requests in progress. It leaves room for
 	// bursts: under lasting overload each shard lowers its own limit.
 	maxAdmittedCount = 16384
+	// metadataReserve of them are for the metadata group, so that repair goes on under overload.
+	metadataReserve = 64
 	// maxScanCount bounds a node's scans in progress, each of which pins tables.
 	maxScanCount = 1024
 	// taskOverhead approximates the memory of a request beside its keys and values.
@@ -77,7 +80,11 @@ func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
 		if w.store.getWorkerIndex(task.Shard) != w.index {
 			continue
 		}
-		if w.closed || w.admittedCount >= maxAdmittedCount || w.admittedBytes >= w.queueLimit || (task.Request.Scan != nil && !w.store.admitScan()) {
+		countLimit, byteLimit := maxAdmittedCount-metadataReserve, w.queueLimit
+		if task.Shard == keyspace.MetadataShard {
+			countLimit, byteLimit = maxAdmittedCount, 2*w.queueLimit
+		}
+		if w.closed || w.admittedCount >= countLimit || w.admittedBytes >= byteLimit || (task.Request.Scan != nil && !w.store.admitScan()) {
 			refused = append(refused, task)
 			continue
 		}

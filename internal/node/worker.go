@@ -102,6 +102,7 @@ func newWorker(s *store, index int) *worker {
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
 	}
 	w.flusher.initialize(s.config)
+	w.pacer.syncTimer = time.NewTimer(0)
 	return w
 }
 
@@ -168,6 +169,7 @@ func (w *worker) run() {
 		ticks := false
 		select {
 		case <-w.wake:
+		case <-w.pacer.syncTimer.C:
 		case <-timer.C:
 			ticks = true
 		case <-done:
@@ -300,7 +302,9 @@ func (w *worker) produceOutput() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 
-	w.submitBatch()
+	if !w.pacer.delaysSync(w) {
+		w.submitBatch()
+	}
 	for _, destination := range w.unsent {
 		destination.flushMessages()
 	}
@@ -315,6 +319,7 @@ func (w *worker) produceOutput() {
 // submitBatch hands the appends to the log, and returns a ticket that covers them.
 func (w *worker) submitBatch() uint64 {
 	w.awaitsLog.Store(len(w.held) > 0 || !w.batch.IsEmpty() || w.pacer.isSyncing(w))
+	w.pacer.endDelay()
 	hasRecords := !w.batch.IsEmpty()
 	ticket := w.store.log.Submit(&w.batch)
 	if hasRecords {

@@ -130,6 +130,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
+			SpareSyncDelay: options.spareSyncDelay,
 			HoldFlush: func(shard uint32) bool {
 				// This runs on a worker, so a sleep acts like a descheduled thread.
 				time.Sleep(n.drawLatency(time.Duration(n.maxWorkerDelay.Load())))

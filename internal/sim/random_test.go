@@ -32,6 +32,9 @@ func drawOptions(seed uint64, random *rand.Rand) options {
 	shape := pickOne(random, [2]int{3, 3}, [2]int{4, 3}, [2]int{5, 5}, [2]int{5, 5}, [2]int{5, 5}, [2]int{6, 5}, [2]int{7, 5}, [2]int{3, 1})
 	options.seed, options.nodeCount, options.replicaCount = seed, shape[0], shape[1]
 	options.shardCount, options.workerCount = pickOne(random, 1, 2, 3, 6), 1+random.IntN(3)
+	if options.seed%3 == 0 {
+		options.spareSyncDelay = 5 * time.Millisecond
+	}
 	options.memtableBudget = pickOne[int64](random, 16<<10, 64<<10, 1<<20)
 	options.retentionBudget = pickOne[int64](random, 512<<10, 1<<20, 4<<20)
 	options.snapshotRate = pickOne[int64](random, 0, 128<<10)

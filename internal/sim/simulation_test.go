@@ -50,6 +50,7 @@ type options struct {
 	seed                                uint64
 	nodeCount, shardCount, replicaCount int
 	workerCount                         int
+	spareSyncDelay                      time.Duration
 	memoryBudget, memtableBudget        int64
 	segmentSize                         int64
 	replayBudget, retentionBudget       int64
