@@ -78,6 +78,21 @@ Small size, one change at a time, from 4 KiB blocks and MinLZ:
 
 Value separation was not measured. Pebble cannot ingest a table that refers to blob files, so flushes and rewrites could not use it. The benchmark has `-separate-values` for the conventional variants. Table size stayed at 8 MiB.
 
+## A base level that was too large
+
+A real cluster with 14.5 GB per node and a 2 GiB memory budget wrote 811 compaction bytes per write, ten times the benchmark's figure. The base level was 32 memtable budgets, 13 GB there, so Pebble kept no level between 0 and the last. But the replay budget, which the benchmark does not model, forces flushes long before such a memtable budget is used. Each small level 0 was therefore merged into the whole shard.
+
+A model of that node, with 2.3 GB of tables and 16 MiB of memtables, shows the effect:
+
+| Base level | Compaction | Expiry |
+|---|---|---|
+| 3.4 GB, above the data size | 628 | 141 |
+| 1.7 GB | 135 | 137 |
+| 0.8 GB | 138 | 135 |
+| 0.4 GB | 149 | 138 |
+
+Too small a base level costs little and too large a one costs a lot, so the budget in the formula is now capped at 192 MiB, which gives at most 6 GiB. The cluster run has not been repeated with the cap. A replay budget far below the default would bring the effect back at a smaller data size.
+
 ## A wrong method
 
 The first runs wrote as fast as possible. Level 0 then sat at its stall limit, 18 to 21 tables deep, which halved the compaction bytes (706 instead of 1,320 in the first row) and starved expiry. A real node writes ten times more slowly and has no such backlog, so the driver now waits for maintenance.
