@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -150,7 +151,7 @@ func SendToNode(ctx context.Context, connection *grpc.ClientConn, requests []*on
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The backoff would skip the first moments after a restart.
-	connection.ResetConnectBackoff()
+	rpc.SkipBackoff(connection)
 	stream, err := onelogv1.NewKVClient(connection).Stream(ctx)
 	if err != nil || stream.Send(&onelogv1.RequestBatch{Requests: requests, DisableForwarding: true}) != nil {
 		return responses

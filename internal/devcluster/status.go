@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -26,7 +27,7 @@ func (c *Cluster) GetNodeStatus(ctx context.Context, id uint32) (*nodev1.NodeSta
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	// The backoff would delay the detection of a restart.
-	found.connection.ResetConnectBackoff()
+	rpc.SkipBackoff(found.connection)
 	status, err := nodev1.NewNodeClient(found.connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("get status of node %d: %w", id, err)

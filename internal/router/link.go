@@ -139,7 +139,7 @@ func (l *link) hastenReconnection(now time.Duration) {
 	previous := l.hastenedAt.Load()
 	if connection := l.connection.Load(); connection != nil &&
 		now-time.Duration(previous) >= reconnectDelay && l.hastenedAt.CompareAndSwap(previous, int64(now)) {
-		l.router.group.Go(connection.ResetConnectBackoff)
+		l.router.group.Go(func() { rpc.SkipBackoff(connection) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -46,6 +47,7 @@ func (d Dialer) Dial(address string) (*grpc.ClientConn, error) {
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithDisableRetry(),
+		grpc.WithIdleTimeout(0),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 800 * time.Millisecond},
@@ -75,4 +77,15 @@ func newCredentials(config *tls.Config) credentials.TransportCredentials {
 		return insecure.NewCredentials()
 	}
 	return credentials.NewTLS(config)
+}
+
+// SkipBackoff makes a connection that has failed try again now.
+//
+// gRPC's ResetConnectBackoff iterates over the subchannels without its lock. They
+// change only when a connection leaves or enters the idle state, so it is safe
+// after a failure of a connection that never becomes idle.
+func SkipBackoff(connection *grpc.ClientConn) {
+	if connection.GetState() == connectivity.TransientFailure {
+		connection.ResetConnectBackoff()
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/daemon"
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/sim/simnet"
 )
@@ -109,7 +110,7 @@ func (n *simNode) startProcess() {
 	n.disk.SetHook(func(operation simdisk.Operation) error { return n.interceptOperation(current, operation) })
 	config := n.newConfig(current)
 	// The test's own connection returns as soon as the listener is open.
-	time.AfterFunc(time.Millisecond, n.connection.ResetConnectBackoff)
+	time.AfterFunc(time.Millisecond, func() { rpc.SkipBackoff(n.connection) })
 	s.goroutines.Go(func() {
 		defer close(current.exited)
 		err := daemon.Run(ctx, config)
