@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/kv"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -42,7 +43,8 @@ type leadership struct {
 	firstCommit uint64
 	transfer    transfer
 
-	admission admission
+	// limiter covers gets and writes. The node bounds scans.
+	limiter admission.Limiter
 	// hasThrottledMajority is set if a commit needs a follower that is throttled.
 	hasThrottledMajority bool
 
@@ -182,7 +184,7 @@ func (r *Replica) tickLeader() (busy bool) {
 	idle := r.log.lastIndex == l.tickLastIndex
 	// A follower's report that its throttling has ended may be lost.
 	overdue := r.updateThrottledMajority() || !r.hasLiveMajority() || l.transfer.started
-	l.admission.updateLimit(r.host.GetElapsedMilli(), r.taskCount-r.scanCount)
+	l.limiter.UpdateLimit(r.host.GetElapsedMilli(), r.taskCount-r.scanCount)
 	if l.confirmations.getCount() > 0 && l.confirmations.peek().round <= l.tickRound {
 		overdue, l.needsRound = true, true
 	}
@@ -198,7 +200,7 @@ func (r *Replica) tickLeader() (busy bool) {
 		follower.advanced = false
 	}
 	l.tickLastIndex, l.tickRound = r.log.lastIndex, l.round
-	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0 || l.admission.isLimiting()
+	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0 || l.limiter.HasBacklog()
 	if overdue {
 		r.reportAllAcknowledgements()
 		r.raft.Tick()

@@ -17,7 +17,7 @@ func TestNewLeader_ReportsChangeUntilMajorityStoresItsCommit(t *testing.T) {
 
 	successor := g.hosts[2].replica
 	g.startCampaign(2)
-	g.runUntilIdle(func(m wire.Message) bool { return successor.membership.Version == 1 })
+	g.runUntilIdle(func(wire.Message) bool { return successor.membership.Version == 1 })
 	require.EqualValues(t, 2, successor.GetStatus().Membership.Version)
 	require.True(t, successor.GetStatus().IsChangingMembership)
 

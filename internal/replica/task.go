@@ -14,6 +14,8 @@ import (
 const (
 	// maxEntryBytes ends an entry. One request can take it past that.
 	maxEntryBytes = 256 << 10
+	// maxTaskCount keeps one hot or stuck shard from using the node's whole admission limit.
+	maxTaskCount = 8192
 	// maxWaitingTicks bounds the wait for an election, a transfer or a flush.
 	maxWaitingTicks = 20
 	// maxFetchCount bounds the fetches that flushes can invalidate for one task.
@@ -71,7 +73,7 @@ func NewRedirect(leaderNodeID uint32) *onelogv1.Response {
 func (r *Replica) SubmitTask(task *Task) {
 	if r.taskCount++; task.Request.Scan != nil {
 		r.scanCount++
-	} else if r.taskCount > maxTaskCount || (r.leader != nil && !r.leader.admission.admitTask(r.taskCount-r.scanCount)) {
+	} else if r.taskCount > maxTaskCount || (r.leader != nil && !r.leader.limiter.AdmitRequest(r.taskCount-r.scanCount)) {
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "the shard has too many requests in progress"))
 		return
 	}
@@ -260,7 +262,7 @@ func (r *Replica) finishTask(task *Task, response *onelogv1.Response) {
 	if r.taskCount--; task.Request.Scan != nil {
 		r.scanCount--
 	} else if r.leader != nil && response.Outcome != onelogv1.Outcome_OUTCOME_NOT_APPLIED {
-		r.leader.admission.finishedCount++
+		r.leader.limiter.RecordResult()
 	}
 	if response.Error == nil {
 		if task.IsWrite() {

@@ -55,7 +55,7 @@ type Stats struct {
 	// RetryCount counts attempts that were repeated or redirected.
 	RetryCount uint64
 	// OverloadCount counts refusals for overload, retried or not, by a node or
-	// by the bound on outstanding requests.
+	// by the bounds on outstanding requests.
 	OverloadCount uint64
 	// ProbeCount counts queries for a shard's leader.
 	ProbeCount uint64

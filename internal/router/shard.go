@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -27,6 +28,7 @@ type shard struct {
 	sweepCursor  *call
 	callCount    int
 	nextSequence uint64
+	limiter      admission.Limiter
 	// isActive is set while the shard is in Router.activeShards or being swept.
 	isActive bool
 
@@ -51,6 +53,11 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.mutex.Unlock()
 		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
 	}
+	if !s.limiter.AdmitRequest(s.callCount + 1) {
+		s.mutex.Unlock()
+		r.overloadCount.Add(1)
+		return &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "requests arrive faster than the shard answers them"}
+	}
 	s.addOutstandingBytes(c.getCost())
 	c.shard, c.previous, c.sequence = s, s.tail, s.nextSequence
 	if s.tail == nil {
@@ -70,7 +77,8 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		})
 	}
 	if !s.isActive {
-		s.isActive = true
+		s.isActive, s.limiter = true, admission.Limiter{}
+		s.limiter.UpdateLimit(now.Milliseconds(), 0)
 		r.activateShard(s)
 	}
 	target, first := s.startAttempt(c, now)
@@ -150,6 +158,9 @@ func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Respo
 		if isFinished = !s.retry(c, source, response, now); isFinished {
 			s.finish(c, response)
 		}
+		if response.Error == nil {
+			s.limiter.RecordResult()
+		}
 	}
 	s.mutex.Unlock()
 	if isFinished {
@@ -176,7 +187,7 @@ func (s *shard) retry(c *call, source *link, response *onelogv1.Response, now ti
 	if response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || !r.retryBudget.takeRetry()) {
+		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.limiter.IsOverloaded() || !r.retryBudget.takeRetry()) {
 			return false
 		}
 		c.retryAt = now + getBackoff(c.overloadCount, maxOverloadRetryDelay)

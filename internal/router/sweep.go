@@ -81,7 +81,8 @@ func (s *shard) sweep(now time.Duration) (ended []*call, isActive bool) {
 	if resumption != nil {
 		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(s.callCount/sweepsPerCycle, minSweptCount), now, ended)
 	}
-	s.isActive = s.head != nil
+	s.limiter.UpdateLimit(now.Milliseconds(), s.callCount)
+	s.isActive = s.head != nil || s.limiter.HasBacklog()
 	return ended, s.isActive
 }
 

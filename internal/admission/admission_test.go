@@ -1,4 +1,4 @@
-package replica
+package admission
 
 import (
 	"testing"
@@ -8,41 +8,41 @@ import (
 
 // queueModel is a shard that ticks every 50 ms.
 type queueModel struct {
-	admission
+	Limiter
 	now       int64
-	taskCount int
+	requestCount int
 }
 
 // runTicks returns the number of refusals. The counts are per tick.
 func (m *queueModel) runTicks(tickCount, arrivalCount, serviceCount int) (refusedCount int) {
 	for range tickCount {
 		for range arrivalCount {
-			if m.taskCount < maxTaskCount && m.admitTask(m.taskCount+1) {
-				m.taskCount++
+			if m.AdmitRequest(m.requestCount+1) {
+				m.requestCount++
 			} else {
 				refusedCount++
 			}
 		}
-		finishedCount := min(m.taskCount, serviceCount)
-		m.taskCount, m.finishedCount, m.now = m.taskCount-finishedCount, m.finishedCount+finishedCount, m.now+TickInterval.Milliseconds()
-		m.updateLimit(m.now, m.taskCount)
+		finishedCount := min(m.requestCount, serviceCount)
+		m.requestCount, m.finishedCount, m.now = m.requestCount-finishedCount, m.finishedCount+finishedCount, m.now+50
+		m.UpdateLimit(m.now, m.requestCount)
 	}
 	return refusedCount
 }
 
-func TestAdmission_BoundsBacklogAndKeepsThroughputUnderLastingOverload(t *testing.T) {
+func TestLimiter_BoundsBacklogAndKeepsThroughputUnderLastingOverload(t *testing.T) {
 	const serviceCount, windowTicks = 100, 4
 	var m queueModel
 	m.runTicks(60, 3*serviceCount, serviceCount)
 	for range 100 {
 		require.Equal(t, 2*serviceCount, m.runTicks(1, 3*serviceCount, serviceCount))
-		require.LessOrEqual(t, m.taskCount, windowTicks*serviceCount)
+		require.LessOrEqual(t, m.requestCount, windowTicks*serviceCount)
 	}
 	require.Zero(t, m.runTicks(2*windowTicks, serviceCount/2, serviceCount))
 	require.Zero(t, m.runTicks(1, 5000, serviceCount), "a burst after the overload")
 }
 
-func TestAdmission_RefusesNothingAfterStallOfAnyPhaseAndLength(t *testing.T) {
+func TestLimiter_RefusesNothingAfterStallOfAnyPhaseAndLength(t *testing.T) {
 	for phaseTicks := range 8 {
 		for stallTicks := range 40 {
 			var m queueModel
