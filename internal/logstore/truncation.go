@@ -29,10 +29,10 @@ func (s *Store) getMinLogOffset() int64 {
 }
 
 // getMaxUnflushedAge returns the age at which unflushed entries are moved aside.
-// A replay reads the moved files too, so they take from the budget. The minimum
-// leaves the other shards time to flush.
+// A replay reads the moved files too, so they take from the budget, as does half
+// a segment for the writes during a move. The minimum leaves the other shards time to flush.
 func (s *Store) getMaxUnflushedAge() int64 {
-	return max(s.options.ReplayBudget-s.index.getMovedSize(), s.options.ReplayBudget/3)
+	return max(s.options.ReplayBudget-s.options.SegmentSize/2-s.index.getMovedSize(), s.options.ReplayBudget/3)
 }
 
 // dropSegments removes the flushed segments beyond the retention budget from the
