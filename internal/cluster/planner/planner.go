@@ -23,8 +23,9 @@ const (
 	// BootstrapVersion is the version of the topology that init creates, and the
 	// only one with which a node may bootstrap replicas.
 	BootstrapVersion = 1
-	// MaxLearnersPerNode bounds the replicas that one node receives at a time.
-	MaxLearnersPerNode = 4
+	// MaxLearnersPerNode bounds the replicas that one node receives at a time. It
+	// exceeds the node's concurrent transfers, so those never wait for a membership change.
+	MaxLearnersPerNode = 8
 	// maxActionsPerNode bounds the calls in flight to one node.
 	maxActionsPerNode = 16
 	// fullPollRounds is the period of polls with replicas in a settled cluster.
