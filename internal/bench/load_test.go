@@ -174,7 +174,8 @@ func TestLoad_FailsVerificationWhenStoreIgnoresConditions(t *testing.T) {
 		"bound":   func(operation *onelogv1.Operation) { operation.Min = nil },
 		"version": func(operation *onelogv1.Operation) { operation.Condition = onelogv1.Condition_CONDITION_NONE },
 	} {
-		report := runRequests(t, newMemoryStore(t), Config{KeyCount: 100}, 100*probeInterval, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+		// With one request at a time, the ignored condition is the first wrong answer.
+		report := runRequests(t, newMemoryStore(t), Config{KeyCount: 100, MaxInFlight: 1}, 100*probeInterval, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
 			r = r.CloneVT()
 			removeCondition(r.Operations[0])
 			return s.executeRequest(r)
