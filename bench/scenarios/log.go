@@ -70,7 +70,9 @@ func runHeldFlush(r *run) {
 func runRestart(r *run) {
 	r.startCluster()
 	r.startLoad()
-	r.selectShardsNotLedByVictim()
+	if r.cluster.NodeCount > 1 {
+		r.selectShardsNotLedByVictim()
+	}
 	r.runPhase(phaseBefore, r.load.Duration)
 	r.beginPhase("fill")
 	releaseFlushes := injectFaults(faultnode.Faults{HoldAllShards: true})(r)

@@ -90,6 +90,7 @@ func newFlagSet(o *options) *pflag.FlagSet {
 	flags.Lookup("duration").Usage = "time under the fault; for restart, the uptime before it"
 	flags.IntVar(&o.cluster.NodeCount, "nodes", 5, "number of nodes")
 	flags.IntVar(&o.cluster.ShardCount, "shards", 167, "number of shards")
+	flags.IntVar(&o.cluster.ReplicaCount, "replicas", 0, "replicas per shard; 0 means 5, or the number of nodes")
 	flags.IntVar(&o.cluster.BasePort, "base-port", 0, "first port; 0 chooses free ports")
 	flags.IntVar(&o.clientCount, "clients", 1, "separate Go clients, each with the default configuration")
 	flags.BoolVar(&o.cluster.TLS, "tls", false, "use mutual TLS")

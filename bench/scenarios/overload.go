@@ -23,8 +23,9 @@ const (
 	overloadGeneratorRate = 150_000
 )
 
+// runOverload gives each node one core, so that one host can generate three times their capacity.
 func runOverload(r *run) {
-	r.startCluster()
+	r.startCluster("--cpus", "1", "--workers", "1")
 	saturation := r.load
 	saturation.Rate, saturation.Duration = 0, r.baseline
 	measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
