@@ -80,7 +80,7 @@ func (c *Config) resolveDefaults() error {
 	c.LogReplayBudget = cmp.Or(c.LogReplayBudget, min(DefaultLogReplayBudget, c.LogRetentionBudget))
 	c.LogSegmentSize = cmp.Or(c.LogSegmentSize, max(min(DefaultLogSegmentSize, c.LogReplayBudget/8), minimumSize))
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, DefaultSnapshotRate)
-	c.WorkerCount = cmp.Or(c.WorkerCount, min(max(runtime.GOMAXPROCS(0)/3, 1), 8))
+	c.WorkerCount = cmp.Or(c.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
 
 	for _, setting := range []struct {
 		name  string
