@@ -61,6 +61,25 @@ func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 	}
 }
 
+// A candidate holds a probe until its election ends, which is no sign of saturation.
+func TestSubmit_ResumesSoonAfterElectionWhenCandidateHoldsProbeAndLoses(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		const candidacy = 250 * time.Millisecond
+		f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 1) })
+		f.Nodes[1].Process.PowerOff()
+		responses := f.submitWrites(1, 1, time.Second)
+		time.Sleep(400 * time.Millisecond)
+		f.SetHandler(func(a servertest.Attempt) {
+			time.AfterFunc(candidacy, func() { a.Fail(request.NotApplied, notLeader, 0) })
+		})
+		time.Sleep(40 * time.Millisecond)
+		f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 0) })
+		time.Sleep(candidacy + 20*time.Millisecond)
+		f.SetHandler(servertest.NewLeaderHandler(3))
+		requireAppliedBy(t, 3, <-responses)
+	})
+}
+
 func TestDo_AvoidsNodeThatIsKnownToBeSilent(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Nodes[1].Process.SetPaused(true)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -66,7 +67,9 @@ func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
 func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv1.Response, now time.Duration) {
 	failure := response.GetError()
 	if response != nil {
-		s.probeLatency = now - probe.startedAt
+		// One slow answer may come from a candidate that held the probe during its election.
+		latency := now - probe.startedAt
+		s.probeLatency, s.lastProbeLatency = min(latency, cmp.Or(s.lastProbeLatency, latency)), max(latency, 1)
 	}
 	if response.GetOutcome() == request.Applied || probe.followsHint && failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
 		s.leader, s.relay = source, nil

@@ -38,8 +38,9 @@ type shard struct {
 	relay      *link
 	relayUntil time.Duration
 
-	probedAt, probeLatency time.Duration
-	probeCursor            uint32
+	// probeLatency is the lower latency of the last two probes.
+	probedAt, probeLatency, lastProbeLatency time.Duration
+	probeCursor                              uint32
 }
 
 // addCall registers and dispatches a new call.
