@@ -47,3 +47,10 @@ The `overload` scenario first showed refusals after 2 s, and the guess was queue
 ## Graceful stop
 
 A forwarded put without an identity cannot be repeated, so closing a stream under it would be a visible error. The stopping node marks a response as draining, the peer closes its sending side, and the node answers everything before it ends the stream.
+
+## One slow probe
+
+With 45 machines and a silent partition of a zone, one shard resumed after 1,398 ms, although its peers were declared silent after 500 ms.
+A candidate holds a probe until its election ends. The client took those 250 ms for saturation and waited four times as long for the next
+probe. A test with that sequence missed the 1 s limit. The client now uses the lower latency of the last two probes. The run itself left
+no trace that proves this cause.

@@ -45,8 +45,12 @@ From the planner's model and benchmarks, on the same shared host:
 | 90 drained nodes, 15,079 replicas | 8 rounds |
 
 The model's snapshots are instant and it allows 200 sequential steps per round, so the round counts show only that the controller
-adds no wait per step. It does not model Raft or node liveness traffic. Heartbeats go per peer pair, and a node of this fleet has the
-same 4 peers as one of 45.
+adds no wait per step. It does not model Raft.
+
+Liveness runs the real transport of 450 nodes on the simulated network, with the peers that the real placement of 15,000 shards gives:
+`go test ./internal/transport -v -run Tenfold`. A node has 4 peers, as one of 45 does, and sends 40 frames and 1,000 bytes per second. No
+connection is lost without a fault. When a zone of 90 nodes loses power, every peer notices within 450 ms, and no other connection is
+affected. The simulation has no CPU cost, and leaves out each leader's audit heartbeat every 5 s, which depends only on shards per node.
 
 Extrapolated from the costs above, idle polling of 450 nodes takes 0.2 cores in total, 0.08 of them on the metadata leader. While
 there is work, full polls take about 0.6 s of that node's CPU per round, which is the first thing to limit beyond this size: poll only

@@ -65,3 +65,10 @@ Two tests passed but took 27 s and 34 s, and both delays were real:
   now cancels the calls to that node.
 - After `verify` removed a divergent replica, the shard stayed one short for 29 s, until the next poll with replicas. `verify`, the
   scrub and `recover` now ask the controller for a round.
+
+## Erasing a removed replica
+
+A commit index is stored only with a later entry. Until a majority has stored the commit of a removal, restarted replicas return to the
+old membership and may need the removed voter. `ChangeMembership` waits for that entry, but the controller could also learn of the removal
+from a status, a few milliseconds earlier. Waiting for `applied_index == last_index` was rejected, because a busy leader may never show it.
+The leader now reports `is_changing_membership`, and a new leader that commits its predecessor's change adds the entry too.
