@@ -3,6 +3,8 @@
 // streams late. See journal/overload.md.
 package admission
 
+import "math"
+
 const (
 	// minLimit requests are admitted at any speed.
 	minLimit = 32
@@ -27,12 +29,23 @@ type Limiter struct {
 
 // AdmitRequest decides on a request that would make requestCount in progress.
 func (l *Limiter) AdmitRequest(requestCount int) bool {
-	if !l.IsOverloaded() || requestCount <= l.limit {
+	if requestCount <= l.GetLimit() {
 		return true
 	}
-	l.refusedCount++
+	l.RecordRefusal()
 	return false
 }
+
+// GetLimit returns the most requests that may be in progress.
+func (l *Limiter) GetLimit() int {
+	if l.IsOverloaded() {
+		return l.limit
+	}
+	return math.MaxInt
+}
+
+// RecordRefusal notes that a request was refused because of GetLimit.
+func (l *Limiter) RecordRefusal() { l.refusedCount++ }
 
 // IsOverloaded reports whether the limit applies.
 func (l *Limiter) IsOverloaded() bool { return l.backlogCount >= overloadWindowCount }

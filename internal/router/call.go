@@ -74,6 +74,8 @@ type call struct {
 	// isUnknown is set once an attempt of a write may have taken effect.
 	isUnknown  bool
 	isFinished bool
+	// isHeld is set while the call is beyond the shard's window.
+	isHeld bool
 	// isProbe marks a leader query, which is in no list and is never retried.
 	isProbe, followsHint bool
 }

@@ -191,7 +191,7 @@ func TestSubmit_EndsRequestBehindManyOlderOnes(t *testing.T) {
 		f.handleWrites(func(servertest.Attempt) {})
 		older := f.submitWrites(1, 5000, 2*time.Second)
 		startTime := time.Now()
-		requireFailure(t, request.Unknown, timeout, <-f.submitWrites(1, 1, 100*time.Millisecond))
+		requireFailure(t, request.NotApplied, timeout, <-f.submitWrites(1, 1, 100*time.Millisecond))
 		require.Less(t, time.Since(startTime), 500*time.Millisecond)
 		time.Sleep(2*time.Second + 25*time.Millisecond - time.Since(startTime))
 		require.Len(t, older, 5000)
@@ -250,6 +250,24 @@ func TestSubmit_RefusesLocallyWhileShardIsSlowerThanArrivals(t *testing.T) {
 		for range 500 {
 			requireAppliedBy(t, 1, <-responses)
 		}
+	})
+}
+
+func TestSubmit_HoldsBurstBeyondWindowOfShard(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		const windowCount = 4096
+		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(100*time.Millisecond, a.Apply) })
+		sent, expiring, held := f.submitWrites(1, windowCount, time.Minute), f.submitWrites(1, 5, time.Millisecond), f.submitWrites(1, windowCount+1, time.Minute)
+		time.Sleep(90 * time.Millisecond)
+		require.Len(t, f.TakeWrites(), windowCount)
+		for range 5 {
+			requireFailure(t, request.NotApplied, timeout, <-expiring)
+		}
+		for range windowCount {
+			requireAppliedBy(t, 1, <-sent)
+			requireAppliedBy(t, 1, <-held)
+		}
+		requireAppliedBy(t, 1, <-held)
 	})
 }
 

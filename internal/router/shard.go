@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,10 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// windowCallCount bounds a shard's calls that are sent. It is half of what a
+// leader admits, so a burst waits here instead of being refused.
+const windowCallCount = 4096
+
 // shard holds the unanswered calls of one shard and what is known of its leader.
 // Sequence numbers are per shard, so a shard without a quorum makes no other
 // shard keep results.
@@ -20,13 +25,19 @@ type shard struct {
 	router           *Router
 	id               uint32
 	outstandingBytes atomic.Int64
+	// Callers check the limiter's limit without the mutex: a flood of refusals
+	// would keep responses from it. See journal/overload.md.
+	callCount, callLimit atomic.Int64
+	hasRefused           atomic.Bool
 
 	mutex sync.Mutex
 	// The calls are in order of submission, and therefore of sequence number.
 	head, tail *call
 	// sweepCursor is the call at which the next sweep continues, or nil.
-	sweepCursor  *call
-	callCount    int
+	sweepCursor *call
+	// heldHead and the heldCount-1 calls after it wait for room in the window.
+	heldHead     *call
+	heldCount    int64
 	nextSequence uint64
 	limiter      admission.Limiter
 	// isActive is set while the shard is in Router.activeShards or being swept.
@@ -54,11 +65,6 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.mutex.Unlock()
 		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
 	}
-	if !s.limiter.AdmitRequest(s.callCount + 1) {
-		s.mutex.Unlock()
-		r.overloadCount.Add(1)
-		return &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "requests arrive faster than the shard answers them"}
-	}
 	s.addOutstandingBytes(c.getCost())
 	c.shard, c.previous, c.sequence = s, s.tail, s.nextSequence
 	if s.tail == nil {
@@ -67,7 +73,10 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.tail.next = c
 	}
 	s.tail = c
-	s.callCount++
+	if s.callCount.Add(1)-s.heldCount > windowCallCount {
+		c.isHeld, s.heldHead = true, cmp.Or(s.heldHead, c)
+		s.heldCount++
+	}
 	if c.expiresAt != 0 {
 		s.nextSequence++
 		c.appendSession(&onelogv1.Session{
@@ -101,6 +110,31 @@ func (s *shard) isFull() bool {
 	return total >= limit && (total >= 2*limit || s.outstandingBytes.Load()*int64(len(r.shards)) >= limit)
 }
 
+// isOverLimit applies the limiter's limit, and records a refusal.
+func (s *shard) isOverLimit() bool {
+	isOver := s.callCount.Load() >= s.callLimit.Load()
+	if isOver && !s.hasRefused.Load() {
+		s.hasRefused.Store(true)
+	}
+	return isOver
+}
+
+// advanceWindow gives the room of a finished call to the oldest held one.
+func (s *shard) advanceWindow(finished *call) {
+	if finished.isHeld {
+		if s.heldCount--; s.heldHead == finished {
+			s.heldHead = finished.next
+		}
+	} else if c := s.heldHead; c != nil && !s.router.isClosed.Load() {
+		c.isHeld, s.heldHead = false, c.next
+		s.heldCount--
+		// A sweep ends a call that has expired, which then stays "not applied".
+		if now := s.router.getNow(); c.getEndReason(now) == nil {
+			s.dispatch(c, now)
+		}
+	}
+}
+
 func (s *shard) addOutstandingBytes(delta int64) {
 	s.outstandingBytes.Add(delta)
 	s.router.outstandingBytes.Add(delta)
@@ -115,7 +149,7 @@ func (s *shard) dispatch(c *call, now time.Duration) {
 
 // startAttempt returns a nil link, or the one on which the caller must enqueue the attempt.
 func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
-	if now < c.retryAt {
+	if now < c.retryAt || c.isHeld {
 		return nil, attempt{}
 	}
 	next := attempt{call: c, number: c.state.Load() / 2, allowsForwarding: s.router.config.AllowsForwarding}
@@ -237,7 +271,8 @@ func (s *shard) finish(c *call, response *onelogv1.Response) {
 	if s.sweepCursor == c {
 		s.sweepCursor = c.next
 	}
-	s.callCount--
+	s.callCount.Add(-1)
+	s.advanceWindow(c)
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.addOutstandingBytes(-c.getCost())
 
@@ -260,7 +295,9 @@ func (s *shard) abandon(c *call, reason error) *call {
 		code = onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	}
 	failure := request.NewError(code, "%v: shard %d has no reachable leader", reason, s.id)
-	if c.link != nil {
+	if c.isHeld {
+		failure = request.NewError(code, "%v: shard %d has %d earlier requests without a response", reason, s.id, windowCallCount)
+	} else if c.link != nil {
 		failure = request.NewError(code, "%v: no response for shard %d from node %d at %s", reason, s.id, c.link.nodeID, c.link.address)
 	}
 	if c.response != nil {
