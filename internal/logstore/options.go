@@ -36,7 +36,7 @@ type Options struct {
 	// other unflushed entry. Older entries are moved aside.
 	ReplayBudget int64
 	// RetentionBudget is the size of the log, whose flushed entries serve lagging
-	// followers. The log keeps ReplayBudget bytes of full segments in any case.
+	// followers. The log keeps the full segments of the replay budget in any case.
 	RetentionBudget int64
 	// BufferedWrites writes through the page cache instead of with O_DIRECT;
 	// every frame is still synced. It lets ReadEntries find recent entries in

@@ -147,9 +147,12 @@ func TestStore_StaysWithinBudgetsWhileOneShardCannotFlush(t *testing.T) {
 	})
 }
 
-func TestStore_CountsMovedFilesTowardReplayBudget(t *testing.T) {
+func TestStore_CountsMovedFilesTowardBothBudgets(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		const heldShard, busyShard = 1, 2
+		h.close()
+		h.options.RetentionBudget = testReplayBudget + (1+spareSegmentCount)*testSegmentSize
+		h.open()
 		for step := range 4 * testReplayBudget / testSegmentSize {
 			if step < 8 {
 				h.append(heldShard, 0, testSegmentSize/3)
@@ -157,6 +160,7 @@ func TestStore_CountsMovedFilesTowardReplayBudget(t *testing.T) {
 			h.writeFlushed(busyShard, testSegmentSize/2)
 			synctest.Wait()
 			require.LessOrEqual(t, h.store.GetStats().ReplayBytes, int64(testReplayBudget), "step %d", step)
+			require.LessOrEqual(t, h.store.GetStats().SizeBytes, h.options.RetentionBudget, "step %d", step)
 		}
 		require.Greater(t, h.store.GetStats().MovedBytes, uint64(2*testSegmentSize))
 		h.restart(simdisk.PowerLoss)

@@ -25,7 +25,7 @@ func (m *maintainer) canDrop(target *segment) bool {
 // budget. That also has to cover the active and spare segments and the moved files.
 func (s *Store) getMinLogOffset() int64 {
 	budget := s.options.RetentionBudget - (1+spareSegmentCount)*s.options.SegmentSize - s.index.getMovedSize()
-	return s.index.getActiveSegment().logOffset - max(budget, s.options.ReplayBudget)
+	return s.index.getActiveSegment().logOffset - max(budget, s.getMaxUnflushedAge())
 }
 
 // getMaxUnflushedAge returns the age at which unflushed entries are moved aside.
