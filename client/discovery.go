@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -25,10 +27,7 @@ const (
 )
 
 func (c *Client) requestRefresh() {
-	select {
-	case c.staleRouting <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(c.staleRouting)
 }
 
 func (c *Client) refreshRouting(ctx context.Context) {
@@ -45,9 +44,7 @@ func (c *Client) refreshRouting(ctx context.Context) {
 		if routing, err := c.fetchRouting(ctx, slices.Compact(addresses)); err == nil {
 			c.router.SetRouting(routing)
 		}
-		select {
-		case <-time.After(minRefreshInterval):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, minRefreshInterval) != nil {
 			return
 		}
 	}

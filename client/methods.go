@@ -85,7 +85,7 @@ func (c *Client) Transact(ctx context.Context, operations []Operation, options .
 		message.Operations[index] = &onelogv1.Operation{Type: operation.kind, Key: []byte(operation.key), Value: operation.value, Delta: operation.delta}
 		failure = applyOptions(operation.options, message, message.Operations[index])
 	}
-	response, err := c.execute(ctx, message, failure)
+	response, err := c.executeRequest(ctx, message, failure)
 	if conditionError, ok := errors.AsType[*ConditionError](err); ok {
 		conditionError.Current.Key = operations[conditionError.Index].key
 	}
@@ -111,7 +111,7 @@ type Page struct {
 // "{acct:7}/hold/" does. A limit of 0 means 100. It takes WithConsistency.
 func (c *Client) ScanPage(ctx context.Context, prefix, startAfter string, limit uint32, options ...Option) (Page, error) {
 	message := &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Limit: limit}}
-	response, err := c.execute(ctx, message, applyOptions(options, message, nil))
+	response, err := c.executeRequest(ctx, message, applyOptions(options, message, nil))
 	if err != nil {
 		return Page{}, err
 	}
@@ -148,8 +148,8 @@ func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) ite
 	}
 }
 
-// execute sends message, unless building it ended in failure.
-func (c *Client) execute(ctx context.Context, message *onelogv1.Request, failure *onelogv1.Error) (*onelogv1.Response, error) {
+// executeRequest sends message, unless building it ended in failure.
+func (c *Client) executeRequest(ctx context.Context, message *onelogv1.Request, failure *onelogv1.Error) (*onelogv1.Response, error) {
 	if failure != nil {
 		return nil, GetError(request.NewRefusal(0, failure))
 	}

@@ -6,41 +6,41 @@ import (
 	"github.com/dorellpay/onelog/internal/faultnode"
 )
 
-// A fault acts on the victim, and returns the function that ends it.
+// A fault acts on the target node, and returns the function that ends it.
 type fault func(*run) (undo func())
 
 func killNode(r *run) func() {
-	requireSuccess(r.nodes.Kill(r.victim))
-	return func() { requireSuccess(r.nodes.Restart(r.victim)) }
+	requireSuccess(r.nodes.Kill(r.targetNodeID))
+	return func() { requireSuccess(r.nodes.Restart(r.targetNodeID)) }
 }
 
 func pauseNode(r *run) func() {
-	requireSuccess(r.nodes.Pause(r.victim))
-	return func() { requireSuccess(r.nodes.Resume(r.victim)) }
+	requireSuccess(r.nodes.Pause(r.targetNodeID))
+	return func() { requireSuccess(r.nodes.Resume(r.targetNodeID)) }
 }
 
 func restartGracefully(r *run) func() {
 	start := time.Now()
-	requireSuccess(r.nodes.Terminate(r.victim))
+	requireSuccess(r.nodes.Terminate(r.targetNodeID))
 	r.addFigure("stop_seconds", time.Since(start).Seconds())
-	requireSuccess(r.nodes.Restart(r.victim))
+	requireSuccess(r.nodes.Restart(r.targetNodeID))
 	return func() {}
 }
 
 func injectFaults(faults faultnode.Faults) fault {
 	return func(r *run) func() {
-		r.setFaults(r.victim, faults)
-		return func() { r.setFaults(r.victim, faultnode.Faults{}) }
+		r.setFaults(r.targetNodeID, faults)
+		return func() { r.setFaults(r.targetNodeID, faultnode.Faults{}) }
 	}
 }
 
 func failSyncs(r *run) func() {
 	undo := injectFaults(faultnode.Faults{FailSync: true})(r)
 	return func() {
-		r.addCondition("exits_after_failed_sync", !r.nodes.IsRunning(r.victim))
-		r.Messages["end_of_log"] = r.getVictim().ReadLogTail(300)
+		r.addCondition("exits_after_failed_sync", !r.nodes.IsRunning(r.targetNodeID))
+		r.Messages["end_of_log"] = r.getTargetNode().ReadLogTail(300)
 		undo()
-		requireSuccess(r.nodes.Restart(r.victim))
+		requireSuccess(r.nodes.Restart(r.targetNodeID))
 	}
 }
 
@@ -48,7 +48,7 @@ func newFailover(inject fault) func(*run) {
 	return func(r *run) {
 		r.startCluster()
 		r.startLoad()
-		r.selectShardsNotLedByVictim()
+		r.selectShardsNotLedByTargetNode()
 		r.runPhase(phaseBefore, r.baseline)
 		r.beginPhase(phaseFault)
 		undo := inject(r)
@@ -78,10 +78,10 @@ func runClockJump(r *run) {
 	r.runPhase(phaseBefore, r.baseline)
 	r.beginPhase(phaseFault)
 	for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
-		r.setFaults(r.victim, faultnode.Faults{ClockOffset: offset})
+		r.setFaults(r.targetNodeID, faultnode.Faults{ClockOffset: offset})
 		r.sleepFor(r.load.Duration / 2)
 	}
-	r.setFaults(r.victim, faultnode.Faults{})
+	r.setFaults(r.targetNodeID, faultnode.Faults{})
 	r.finishLoad()
 	r.addUpperTarget("error_count", r.countErrors(), 0)
 	// The final check fails if one of these tokens has expired early.
@@ -94,7 +94,7 @@ func runFullDisk(r *run) {
 	r.runPhase(phaseBefore, r.baseline)
 	r.setAllFaults(faultnode.Faults{FillDisk: true})
 	r.runPhase(phaseFault, r.load.Duration)
-	problem := r.getVictimStatus().Problem
+	problem := r.getTargetNodeStatus().Problem
 	r.beginPhase(phaseRecovery)
 	r.setAllFaults(faultnode.Faults{})
 	r.addFigure("recovery_seconds", r.waitBalanced())

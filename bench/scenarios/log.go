@@ -32,7 +32,7 @@ func runHeldFlush(r *run) {
 	held := slices.MaxFunc(r.collectStatus().Shards[1:], func(a, b cluster.ShardStatus) int { return cmp.Compare(a.WriteCount, b.WriteCount) })
 	r.addFigure("held_shard", float64(held.ID))
 	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != held.ID })
-	r.victim = held.Placement[len(held.Placement)-1]
+	r.targetNodeID = held.Placement[len(held.Placement)-1]
 	restartFollower := killNode(r)
 	r.sleepFor(r.load.Warmup)
 	r.runPhase(phaseBefore, r.baseline)
@@ -65,13 +65,13 @@ func runHeldFlush(r *run) {
 	r.addCondition("status_names_shard", isNamed)
 }
 
-// runRestart holds the victim's flushes until it has the most that it can have to
+// runRestart holds the target node's flushes until it has the most that it can have to
 // replay: its budget, or what it has when it starts to refuse writes.
 func runRestart(r *run) {
 	r.startCluster()
 	r.startLoad()
 	if r.cluster.NodeCount > 1 {
-		r.selectShardsNotLedByVictim()
+		r.selectShardsNotLedByTargetNode()
 	}
 	r.runPhase(phaseBefore, r.load.Duration)
 	r.beginPhase("fill")
@@ -79,20 +79,20 @@ func runRestart(r *run) {
 	budget := r.getSizeFlag("--log-replay-budget")
 	var status *nodev1.NodeStatus
 	r.waitUntil("the replay budget is full", statusInterval, func() bool {
-		status = r.getVictimStatus()
+		status = r.getTargetNodeStatus()
 		return float64(status.ReplayBytes) >= fullReplayShare*budget || slices.ContainsFunc(status.Replicas, (*nodev1.ReplicaStatus).GetThrottled)
 	})
 	r.beginPhase(phaseFault)
 	restart := killNode(r)
 	releaseFlushes()
-	requireSuccess(evictDirectory(r.getVictim().DataDirectory))
+	requireSuccess(evictDirectory(r.getTargetNode().DataDirectory))
 	r.beginPhase(phaseRecovery)
 	start := time.Now()
 	restart()
-	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.victim) == nil })
+	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.targetNodeID) == nil })
 	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), 10)
 	var replayedCount uint64
-	for _, replica := range r.getVictimStatus().Replicas {
+	for _, replica := range r.getTargetNodeStatus().Replicas {
 		replayedCount += replica.ReplayedEntryCount
 	}
 	r.waitBalanced()

@@ -66,7 +66,7 @@ type options struct {
 	load    bench.Config
 	// baseline is the length of the phases before and after the fault.
 	baseline, stepTimeout time.Duration
-	victim                uint32
+	targetNodeID          uint32
 	shardMiB, clientCount int
 	keepsData             bool
 }
@@ -97,7 +97,7 @@ func newFlagSet(o *options) *pflag.FlagSet {
 	flags.StringVar(&o.cluster.Binary, "binary", "", "a build of "+faultnode.MainPackage+" (default: build it)")
 	flags.DurationVar(&o.baseline, "baseline", 10*time.Second, "measured time before the fault, and again after the recovery")
 	flags.DurationVar(&o.stepTimeout, "step-timeout", 5*time.Minute, "timeout of each wait, such as for a rebuild")
-	flags.Uint32Var(&o.victim, "node", 1, "ID of the node that fails")
+	flags.Uint32Var(&o.targetNodeID, "node", 1, "ID of the node that fails")
 	flags.IntVar(&o.shardMiB, "shard-mib", 4096, "size of the shard in large-shard")
 	flags.BoolVar(&o.keepsData, "keep-data", false, "keep the cluster's directory, which is under TMPDIR")
 	return flags
@@ -119,9 +119,9 @@ func runCommand(ctx context.Context, arguments []string) error {
 	if err := errors.Join(flags.Parse(slices.Concat(selected.defaultArguments, arguments[1:])), o.load.Validate()); err != nil {
 		return err
 	}
-	if o.victim == 0 || int(o.victim) > o.cluster.NodeCount || o.load.Rate == 0 || o.baseline < time.Second {
+	if o.targetNodeID == 0 || int(o.targetNodeID) > o.cluster.NodeCount || o.load.Rate == 0 || o.baseline < time.Second {
 		return fmt.Errorf("--node is %d, --rate is %v and --baseline is %s, expected a node from 1 to %d, a fixed rate and at least 1s",
-			o.victim, o.load.Rate, o.baseline, o.cluster.NodeCount)
+			o.targetNodeID, o.load.Rate, o.baseline, o.cluster.NodeCount)
 	}
 	o.cluster.ServerArguments = flags.Args()
 	result, err := runScenario(ctx, selected, o)

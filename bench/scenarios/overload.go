@@ -83,9 +83,9 @@ func runNoQuorum(r *run) {
 	r.startLoad()
 	placement := r.connection.Routing.Shards[0].NodeIds
 	victims := placement[len(placement)-len(placement)/2-1:]
-	isVictim := func(id uint32) bool { return slices.Contains(victims, id) }
+	isTargetNode := func(id uint32) bool { return slices.Contains(victims, id) }
 	r.selectSubset(func(_ uint32, nodeIDs []uint32) bool {
-		return !isVictim(nodeIDs[0]) && 2*len(slices.DeleteFunc(slices.Clone(nodeIDs), isVictim)) > len(nodeIDs)
+		return !isTargetNode(nodeIDs[0]) && 2*len(slices.DeleteFunc(slices.Clone(nodeIDs), isTargetNode)) > len(nodeIDs)
 	})
 	r.runPhase(phaseBefore, r.baseline)
 	r.beginPhase(phaseFault)

@@ -29,7 +29,7 @@ const (
 	largeKeyPrefix  = "{large}/"
 )
 
-// A damage kills the victim and leaves its disk unusable.
+// A damage kills the target node and leaves its disk unusable.
 type damage func(r *run, dataDirectory string)
 
 func wipeDisk(r *run, dataDirectory string) {
@@ -59,19 +59,19 @@ func newRebuild(damageDisk damage) func(*run) {
 	return func(r *run) {
 		r.startCluster()
 		r.startLoad()
-		r.selectShardsNotLedByVictim()
+		r.selectShardsNotLedByTargetNode()
 		r.runPhase(phaseBefore, r.baseline)
-		storeID := r.getVictimStatus().Node.StoreId
+		storeID := r.getTargetNodeStatus().Node.StoreId
 		r.beginPhase("damage")
-		damageDisk(r, r.getVictim().DataDirectory)
+		damageDisk(r, r.getTargetNode().DataDirectory)
 		r.sleepFor(failoverTime)
 		initialBytes := sumReceivedBytes(r.collectStatus())
 		r.beginPhase(phaseFault)
-		requireSuccess(r.nodes.Restart(r.victim))
+		requireSuccess(r.nodes.Restart(r.targetNodeID))
 		r.measureRebuild(initialBytes)
 		r.beginPhase(phaseRecovery)
 		r.waitBalanced()
-		r.addCondition("store_replaced", r.getVictimStatus().Node.StoreId != storeID)
+		r.addCondition("store_replaced", r.getTargetNodeStatus().Node.StoreId != storeID)
 		r.finishLoad()
 		r.addRebuildTargets()
 	}
@@ -116,7 +116,7 @@ func (r *run) addRebuildTargets() {
 func runDeadNode(r *run) {
 	r.startCluster("--replacement-delay", replacementDelay.String())
 	r.startLoad()
-	r.selectShardsNotLedByVictim()
+	r.selectShardsNotLedByTargetNode()
 	r.runPhase(phaseBefore, r.baseline)
 	r.beginPhase("damage")
 	killNode(r)

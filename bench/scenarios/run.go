@@ -16,6 +16,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/bench"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/faultnode"
@@ -173,7 +174,7 @@ func (r *run) runPhase(name string, duration time.Duration) {
 	r.sleepFor(duration)
 }
 
-func (r *run) sleepFor(duration time.Duration) { requireSuccess(cluster.Sleep(r.ctx, duration)) }
+func (r *run) sleepFor(duration time.Duration) { requireSuccess(clock.Sleep(r.ctx, duration)) }
 
 // waitUntil polls isDone and returns the seconds that it waited.
 func (r *run) waitUntil(description string, interval time.Duration, isDone func() bool) float64 {
@@ -207,10 +208,10 @@ func (r *run) waitBalanced() float64 {
 	})
 }
 
-func (r *run) getVictim() devcluster.Node { return r.nodes.GetNodes()[r.victim-1] }
+func (r *run) getTargetNode() devcluster.Node { return r.nodes.GetNodes()[r.targetNodeID-1] }
 
-func (r *run) getVictimStatus() *nodev1.NodeStatus {
-	return requireValue(r.nodes.GetNodeStatus(r.ctx, r.victim))
+func (r *run) getTargetNodeStatus() *nodev1.NodeStatus {
+	return requireValue(r.nodes.GetNodeStatus(r.ctx, r.targetNodeID))
 }
 
 func (r *run) setFaults(id uint32, faults faultnode.Faults) {
@@ -233,14 +234,14 @@ func (r *run) selectSubset(matches func(shard uint32, nodeIDs []uint32) bool) {
 	requireSuccess(r.generator.SetSubset(shards))
 }
 
-func (r *run) selectShardsNotLedByVictim() {
-	r.selectSubset(func(_ uint32, nodeIDs []uint32) bool { return nodeIDs[0] != r.victim })
+func (r *run) selectShardsNotLedByTargetNode() {
+	r.selectSubset(func(_ uint32, nodeIDs []uint32) bool { return nodeIDs[0] != r.targetNodeID })
 }
 
 // getSizeFlag returns the effective value of a size flag in the nodes' command.
 func (r *run) getSizeFlag(name string) float64 {
 	var value string
-	command := r.getVictim().Command
+	command := r.getTargetNode().Command
 	for index, argument := range command {
 		if argument == name {
 			value = command[index+1]

@@ -25,7 +25,7 @@ func newGetCommand() *cobra.Command {
 
 func runGet(d *dataCommand, arguments []string) error {
 	operation := &onelogv1.Operation{Type: request.Get, Key: []byte(arguments[0])}
-	response, err := d.execute(&onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
+	response, err := d.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 )
@@ -142,7 +143,7 @@ func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
 		if previous = line; progress.ShardCount == 0 {
 			return nil
 		}
-		if err := cluster.Sleep(command.Context(), time.Second); err != nil {
+		if err := clock.Sleep(command.Context(), time.Second); err != nil {
 			return err
 		}
 	}

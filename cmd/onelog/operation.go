@@ -80,8 +80,8 @@ func newRefusalError(failure *onelogv1.Error) requestError {
 	return requestError{jsonapi.NewError(nil, request.NewRefusal(0, failure)), 1}
 }
 
-// execute returns the response to an applied request, or else a requestError.
-func (d *dataCommand) execute(message *onelogv1.Request) (*onelogv1.Response, error) {
+// executeRequest returns the response to an applied request, or else a requestError.
+func (d *dataCommand) executeRequest(message *onelogv1.Request) (*onelogv1.Response, error) {
 	if err := d.addRequestFlags(message); err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func (d *dataCommand) executeWrite(operation *onelogv1.Operation, formatText fun
 	if err := d.addOperationFlags(operation); err != nil {
 		return err
 	}
-	response, err := d.execute(&onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
+	response, err := d.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func runScan(d *dataCommand, scan *onelogv1.ScanRequest, limit uint) error {
 		if limit > 0 {
 			scan.Limit = uint32(min(limit-count, scanPageLimit))
 		}
-		response, err := d.execute(&onelogv1.Request{Scan: scan})
+		response, err := d.executeRequest(&onelogv1.Request{Scan: scan})
 		if err != nil {
 			return err
 		}

@@ -40,7 +40,7 @@ func runTransaction(d *dataCommand, arguments []string) (err error) {
 		return newRefusalError(failure)
 	}
 	message := &onelogv1.Request{Operations: operations}
-	response, err := d.execute(message)
+	response, err := d.executeRequest(message)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -45,9 +46,9 @@ func createMembership(topology *nodev1.Topology, nodeIDs []uint32, firstID uint6
 	return membership
 }
 
-// run installs all members. Each has a stream of its own, because one stream to
+// installShard installs all members. Each has a stream of its own, because one stream to
 // all would hold one node's admission while it waits for another's.
-func (i installation) run(ctx context.Context) error {
+func (i installation) installShard(ctx context.Context) error {
 	return cluster.RunAll(len(i.membership.Members), func(index int) error {
 		member := i.membership.Members[index]
 		node := i.connections.GetNode(planner.FindNode(i.topology, member.NodeId).ClientAddress)
@@ -56,7 +57,7 @@ func (i installation) run(ctx context.Context) error {
 			if err == nil || i.isInstalled(ctx, node, member) {
 				return nil
 			}
-			if attempt == maxInstallAttempts || cluster.Sleep(ctx, installRetryDelay) != nil {
+			if attempt == maxInstallAttempts || clock.Sleep(ctx, installRetryDelay) != nil {
 				return fmt.Errorf("install shard %d on node %d: %w", i.shardID, member.NodeId, err)
 			}
 		}

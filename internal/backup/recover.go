@@ -192,5 +192,5 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 		}
 		defer func() { _ = source.FS.Remove(source.getShardPath(shard.ShardID)) }()
 	}
-	return installation{client.Connections, topology, shard.ShardID, createMembership(topology, shard.NodeIDs, shard.firstReplicaID), source}.run(ctx)
+	return installation{client.Connections, topology, shard.ShardID, createMembership(topology, shard.NodeIDs, shard.firstReplicaID), source}.installShard(ctx)
 }

@@ -39,7 +39,7 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	defer connections.Close()
 	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds }
 	install := func(ctx context.Context, shardID uint32) error {
-		return installation{connections, topology, shardID, createMembership(topology, getNodeIDs(shardID), 1), directory}.run(ctx)
+		return installation{connections, topology, shardID, createMembership(topology, getNodeIDs(shardID), 1), directory}.installShard(ctx)
 	}
 	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, installsPerNode, options.OnInstall, install); err == nil {
 		err = install(ctx, keyspace.MetadataShard)

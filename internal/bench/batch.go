@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -49,7 +50,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 				}
 				slots <- struct{}{}
 				SubmitUntilAdmitted(deadlines.getContext(l.getTime()), l.target.Setup, item.request, func(response *onelogv1.Response) {
-					if operations := item.request.Operations; response.Outcome != outcomeApplied || len(response.Results) != len(operations) {
+					if operations := item.request.Operations; response.Outcome != request.Applied || len(response.Results) != len(operations) {
 						cancel(fmt.Errorf("key %s: %s with %d results: %s", operations[0].Key, response.Outcome, len(response.Results), response.Error.GetMessage()))
 					} else if item.visit != nil {
 						item.visit(response.Results)

@@ -11,19 +11,12 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const (
-	outcomeApplied         = request.Applied
-	outcomeConditionFailed = request.ConditionFailed
-	outcomeNotApplied      = request.NotApplied
-	outcomeUnknown         = request.Unknown
-)
-
 // settleAnswer checks an answer against the model and then updates the model.
 // The error describes a wrong answer.
 func (c *call) settleAnswer(response *onelogv1.Response, now time.Duration) error {
 	outcome, shapeErr := response.Outcome, c.checkOutcome(response)
 	if shapeErr != nil {
-		outcome = outcomeUnknown
+		outcome = request.Unknown
 	}
 	var err error
 	switch c.kind {
@@ -36,7 +29,7 @@ func (c *call) settleAnswer(response *onelogv1.Response, now time.Duration) erro
 	case authorizePayment:
 		err = errors.Join(c.settleBalance(outcome, response.Results), c.settleToken(outcome, response.Results, now))
 	case readRecord, scanRecords:
-		if outcome == outcomeApplied {
+		if outcome == request.Applied {
 			err = c.checkRecords(response.Results)
 		}
 	}
@@ -48,12 +41,12 @@ func (c *call) settleAnswer(response *onelogv1.Response, now time.Duration) erro
 
 // checkOutcome checks the outcome and the number of results.
 func (c *call) checkOutcome(response *onelogv1.Response) error {
-	if response.Outcome == outcomeNotApplied || response.Outcome == outcomeUnknown {
+	if response.Outcome == request.NotApplied || response.Outcome == request.Unknown {
 		return nil
 	}
-	expected, resultCount := outcomeApplied, len(c.request.Operations)
+	expected, resultCount := request.Applied, len(c.request.Operations)
 	if c.isProbe {
-		expected = outcomeConditionFailed
+		expected = request.ConditionFailed
 	} else if c.kind == scanRecords {
 		resultCount = c.load.RecordCount
 	}
@@ -64,14 +57,14 @@ func (c *call) checkOutcome(response *onelogv1.Response) error {
 }
 
 func (c *call) settleBalance(outcome onelogv1.Outcome, results []*onelogv1.Result) error {
-	if outcome == outcomeUnknown {
+	if outcome == request.Unknown {
 		return nil // the amount stays pending
 	}
 	s, a := c.load.model.lockAccount(c.rank)
 	defer s.Unlock()
 	lower, upper := a.getBounds(c.floor)
 	a.addPending(c.delta, -1)
-	if outcome == outcomeNotApplied {
+	if outcome == request.NotApplied {
 		return nil
 	}
 	result := results[0]
@@ -110,20 +103,20 @@ func checkBalance(balance, lower, upper int64) error {
 func (c *call) settleHold(outcome onelogv1.Outcome, results []*onelogv1.Result) error {
 	isChange := c.kind == replaceHold && !c.isProbe
 	var err error
-	if !isChange && (outcome == outcomeApplied || outcome == outcomeConditionFailed) {
+	if !isChange && (outcome == request.Applied || outcome == request.ConditionFailed) {
 		err = c.hold.checkResult(results[0], c.load.holdSize)
 	}
 	s, a := c.load.model.lockAccount(c.rank)
 	defer s.Unlock()
 	h := &s.holds[c.holdIndex]
 	switch {
-	case outcome == outcomeUnknown && c.kind == replaceHold:
+	case outcome == request.Unknown && c.kind == replaceHold:
 		// A delayed probe could match a later version, so it also retires the hold.
 		if isChange {
 			h.unknownStamp = c.stamp
 		}
 		return nil
-	case outcome == outcomeApplied && isChange:
+	case outcome == request.Applied && isChange:
 		if results[0].Version <= h.version {
 			err = fmt.Errorf("version is %d, expected more than %d", results[0].Version, h.version)
 		}
@@ -155,7 +148,7 @@ func checkRecord(result *onelogv1.Result, version, stamp uint64, size int) error
 }
 
 func (c *call) settleToken(outcome onelogv1.Outcome, results []*onelogv1.Result, now time.Duration) error {
-	if outcome != outcomeApplied {
+	if outcome != request.Applied {
 		return nil
 	}
 	version := results[len(results)-1].Version

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -55,14 +56,14 @@ func (d *modelDriver) Submit(_ context.Context, _ *onelogv1.Request, done func(*
 	c := d.call
 	balance := c.floor.credited - c.floor.debited + c.delta
 	d.results = append(d.results[:0], &d.result)
-	d.response.Outcome, d.response.Results, d.result.Counter = outcomeApplied, d.results, balance
+	d.response.Outcome, d.response.Results, d.result.Counter = request.Applied, d.results, balance
 	d.result.Version++
 	if c.kind == readBalance {
 		d.text = strconv.AppendInt(d.text[:0], balance, 10)
 		d.result.Value = d.text
 	}
 	if c.isProbe {
-		d.response.Outcome = outcomeNotApplied
+		d.response.Outcome = request.NotApplied
 	}
 	done(&d.response)
 }

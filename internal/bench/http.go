@@ -35,7 +35,7 @@ func (c *Connection) connectHTTP(ctx context.Context, endpoints []string) (Execu
 	return newRetryingExecute(len(topology.Nodes), func(ctx context.Context, nodeIndex int, message *onelogv1.Request, identity *onelogv1.Idempotency) *onelogv1.Response {
 		response, err := sendHTTP(ctx, transport, scheme+topology.Nodes[nodeIndex].HttpAddress, message, identity)
 		if err != nil {
-			return NewFailure(outcomeUnknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, err)
+			return NewFailure(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, err)
 		}
 		return response
 	}), nil
@@ -99,7 +99,7 @@ func encodeHTTP(message *onelogv1.Request, header http.Header) (method, path str
 }
 
 func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []byte) (*onelogv1.Response, error) {
-	response, status := &onelogv1.Response{Outcome: outcomeApplied}, httpResponse.StatusCode
+	response, status := &onelogv1.Response{Outcome: request.Applied}, httpResponse.StatusCode
 	if isGet := message.Scan == nil && request.IsRead(message); isGet && status == http.StatusNotFound {
 		response.Results = []*onelogv1.Result{{}}
 		return response, nil
@@ -119,11 +119,11 @@ func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []b
 	switch status {
 	case http.StatusOK:
 	case http.StatusPreconditionFailed:
-		response.Outcome = outcomeConditionFailed
+		response.Outcome = request.ConditionFailed
 	default:
-		response.Outcome = outcomeNotApplied
-		if document.Outcome != request.FormatOutcome(outcomeNotApplied) {
-			response.Outcome = outcomeUnknown
+		response.Outcome = request.NotApplied
+		if document.Outcome != request.FormatOutcome(request.NotApplied) {
+			response.Outcome = request.Unknown
 		}
 		response.Error = &onelogv1.Error{Code: onelogv1.ErrorCode(onelogv1.ErrorCode_value["ERROR_CODE_"+strings.ToUpper(document.Code)]), Message: document.Message}
 		return response, nil

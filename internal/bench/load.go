@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 )
 
 // Load is a load in progress, for callers that inject faults or change the rate.
@@ -47,11 +47,11 @@ func Run(ctx context.Context, config Config, target Target) (*Report, error) {
 	if err := load.Start(ctx, "warm-up"); err != nil {
 		return nil, err
 	}
-	if err := cluster.Sleep(ctx, config.Warmup); err != nil {
+	if err := clock.Sleep(ctx, config.Warmup); err != nil {
 		return nil, err
 	}
 	load.BeginPhase(ctx, "measure")
-	if err := cluster.Sleep(ctx, config.Duration); err != nil {
+	if err := clock.Sleep(ctx, config.Duration); err != nil {
 		return nil, err
 	}
 	report := load.Finish(ctx)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -102,9 +103,9 @@ func isRead(request *onelogv1.Request) bool {
 }
 
 // loseWrite acknowledges a write and then undoes it.
-func loseWrite(store *memoryStore, request *onelogv1.Request) *onelogv1.Response {
-	response, key := store.executeRequest(request), string(request.Operations[0].Key)
-	if response.Outcome == outcomeApplied {
+func loseWrite(store *memoryStore, message *onelogv1.Request) *onelogv1.Response {
+	response, key := store.executeRequest(message), string(message.Operations[0].Key)
+	if response.Outcome == request.Applied {
 		store.records[key] = store.previous[key]
 	}
 	return response
@@ -141,14 +142,14 @@ func TestLoad_FailsVerificationAfterOneWrongAnswer(t *testing.T) {
 			},
 			func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
 				stale := s.previous[string(r.Operations[0].Key)]
-				return &onelogv1.Response{Outcome: outcomeApplied, Results: []*onelogv1.Result{{Value: stale.value, Version: stale.version}}}
+				return &onelogv1.Response{Outcome: request.Applied, Results: []*onelogv1.Result{{Value: stale.value, Version: stale.version}}}
 			},
 		},
 		"applied but reported as not applied": {
 			func(_ *memoryStore, r *onelogv1.Request) bool { return isOrdinaryIncrement(r) },
 			func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
 				s.executeRequest(r)
-				return &onelogv1.Response{Outcome: outcomeNotApplied}
+				return &onelogv1.Response{Outcome: request.NotApplied}
 			},
 		},
 	} {
@@ -174,13 +175,16 @@ func TestLoad_FailsVerificationWhenStoreIgnoresConditions(t *testing.T) {
 		"bound":   func(operation *onelogv1.Operation) { operation.Min = nil },
 		"version": func(operation *onelogv1.Operation) { operation.Condition = onelogv1.Condition_CONDITION_NONE },
 	} {
-		// With one request at a time, the ignored condition is the first wrong answer.
-		report := runRequests(t, newMemoryStore(t), Config{KeyCount: 100, MaxInFlight: 1}, 100*probeInterval, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
-			r = r.CloneVT()
-			removeCondition(r.Operations[0])
-			return s.executeRequest(r)
-		})
-		require.ErrorContains(t, report.CheckVerified(), "expected OUTCOME_CONDITION_FAILED", name)
+		// With one request in flight, the ignored condition is the first wrong answer.
+		// With 512, one of its effects may be recorded before it.
+		for maxInFlight, expectedError := range map[int]string{1: "expected OUTCOME_CONDITION_FAILED", 512: "wrong answers"} {
+			report := runRequests(t, newMemoryStore(t), Config{KeyCount: 100, MaxInFlight: maxInFlight}, 100*probeInterval, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+				r = r.CloneVT()
+				removeCondition(r.Operations[0])
+				return s.executeRequest(r)
+			})
+			require.ErrorContains(t, report.CheckVerified(), expectedError, "%s, MaxInFlight %d", name, maxInFlight)
+		}
 	}
 }
 
@@ -223,12 +227,12 @@ func TestLoad_AccountsForUnknownAndRefusedRequests(t *testing.T) {
 			fallthrough
 		case 1:
 			unknownCount++
-			return &onelogv1.Response{Outcome: outcomeUnknown}
+			return &onelogv1.Response{Outcome: request.Unknown}
 		case 2:
 			notAppliedCount++
-			return &onelogv1.Response{Outcome: outcomeNotApplied}
+			return &onelogv1.Response{Outcome: request.NotApplied}
 		case 3:
-			return &onelogv1.Response{Outcome: outcomeNotApplied, Error: &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED}}
+			return &onelogv1.Response{Outcome: request.NotApplied, Error: &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED}}
 		}
 		return nil
 	})

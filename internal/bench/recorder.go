@@ -31,11 +31,11 @@ const (
 
 func classifyResponse(response *onelogv1.Response) callResult {
 	switch response.Outcome {
-	case outcomeApplied:
+	case request.Applied:
 		return resultApplied
-	case outcomeConditionFailed:
+	case request.ConditionFailed:
 		return resultConditionFailed
-	case outcomeNotApplied:
+	case request.NotApplied:
 		if response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
 			return resultRefused
 		}

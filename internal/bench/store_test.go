@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -66,15 +67,15 @@ func (s *memoryStore) setFault(fault storeFault) {
 	s.fault = fault
 }
 
-func (s *memoryStore) Submit(_ context.Context, request *onelogv1.Request, done func(*onelogv1.Response)) {
+func (s *memoryStore) Submit(_ context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
 	s.queue <- func() {
 		var response *onelogv1.Response
 		s.mutex.Lock()
 		if s.fault != nil {
-			response = s.fault(s, request)
+			response = s.fault(s, message)
 		}
 		if response == nil {
-			response = s.executeRequest(request)
+			response = s.executeRequest(message)
 		}
 		s.mutex.Unlock()
 		runtime.Gosched()
@@ -82,26 +83,26 @@ func (s *memoryStore) Submit(_ context.Context, request *onelogv1.Request, done 
 	}
 }
 
-func (s *memoryStore) executeRequest(request *onelogv1.Request) *onelogv1.Response {
-	response := &onelogv1.Response{Outcome: outcomeApplied}
-	if request.Scan != nil {
+func (s *memoryStore) executeRequest(message *onelogv1.Request) *onelogv1.Response {
+	response := &onelogv1.Response{Outcome: request.Applied}
+	if message.Scan != nil {
 		for _, key := range slices.Sorted(maps.Keys(s.records)) {
-			if record := s.records[key]; strings.HasPrefix(key, string(request.Scan.Prefix)) {
+			if record := s.records[key]; strings.HasPrefix(key, string(message.Scan.Prefix)) {
 				response.Results = append(response.Results, &onelogv1.Result{Key: []byte(key), Value: record.value, Version: record.version})
 			}
 		}
 		return response
 	}
-	if request.Idempotency != nil {
-		if first, found := s.responses[string(request.Idempotency.Key)]; found {
+	if message.Idempotency != nil {
+		if first, found := s.responses[string(message.Idempotency.Key)]; found {
 			return first
 		}
-		s.responses[string(request.Idempotency.Key)] = response
+		s.responses[string(message.Idempotency.Key)] = response
 	}
-	for _, operation := range request.Operations {
+	for _, operation := range message.Operations {
 		result, isApplied := s.executeOperation(operation)
 		if !isApplied {
-			return &onelogv1.Response{Outcome: outcomeConditionFailed, Results: []*onelogv1.Result{result}}
+			return &onelogv1.Response{Outcome: request.ConditionFailed, Results: []*onelogv1.Result{result}}
 		}
 		response.Results = append(response.Results, result)
 	}

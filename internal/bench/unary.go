@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -39,10 +39,10 @@ func newRetryingExecute(nodeCount int, send sendAttempt) Execute {
 			attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
 			response := send(attemptContext, rand.IntN(nodeCount), message, identity)
 			cancel()
-			if isUnknown = isWrite && (isUnknown || response.Outcome == outcomeUnknown); isUnknown {
+			if isUnknown = isWrite && (isUnknown || response.Outcome == request.Unknown); isUnknown {
 				router.KeepUnknown(response)
 			}
-			if !request.IsTransient(response) || classifyResponse(response) == resultRefused || cluster.Sleep(ctx, drawRetryDelay()) != nil {
+			if !request.IsTransient(response) || classifyResponse(response) == resultRefused || clock.Sleep(ctx, drawRetryDelay()) != nil {
 				return response
 			}
 		}
@@ -60,7 +60,7 @@ func newUnaryExecute(nodes []onelogv1.KVClient) Execute {
 				return response
 			}
 		}
-		return NewFailure(outcomeUnknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, err)
+		return NewFailure(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, err)
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -87,7 +87,7 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 		if len(refused) < len(batch) {
 			delay, progressTime = minRetryDelay, time.Now()
 		}
-		if err := cluster.Sleep(ctx, delay); err != nil {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 		batch, delay = refused, min(2*delay, maxRetryDelay)

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/rpc"
 )
@@ -98,7 +98,7 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 		}
 		fmt.Fprintf(options.Progress, "%6.1fs %v\n", o.workload.GetElapsedTime().Seconds(), fault)
 		faultCounts[fault.Kind]++
-		err = errors.Join(faults.runFault(ctx, fault), cluster.Sleep(ctx, fault.Interval))
+		err = errors.Join(faults.runFault(ctx, fault), clock.Sleep(ctx, fault.Interval))
 		o.results.recordResult(checkProcesses, nodes.CheckProcesses())
 	}
 	if err != nil && !errors.Is(err, errViolation) {
@@ -128,7 +128,7 @@ func Observe(ctx context.Context, options Options, dialer rpc.Dialer, endpoints 
 	}
 	defer o.closeConnections()
 	fmt.Fprintf(options.Progress, "Recording for %v\n", options.Duration)
-	if err := cluster.Sleep(ctx, options.Duration); err != nil {
+	if err := clock.Sleep(ctx, options.Duration); err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(options.Progress, "Waiting for a healthy cluster")

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 	"github.com/dorellpay/onelog/internal/history"
@@ -124,7 +124,7 @@ func TestObserver_ReportsChangedCountersAndWritesVisualization(t *testing.T) {
 	_, probeErr := o.clients[1].Put(t.Context(), o.probes.counters[0].key, []byte("-1000000"))
 	require.NoError(t, errors.Join(historyErr, probeErr))
 	for o.probes.counters[0].acknowledged.Load() >= 0 {
-		require.NoError(t, cluster.Sleep(t.Context(), pollInterval))
+		require.NoError(t, clock.Sleep(t.Context(), pollInterval))
 	}
 	require.NoError(t, o.waitForRecovery(t.Context()))
 	endOutage()

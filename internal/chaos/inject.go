@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 )
@@ -82,7 +83,7 @@ func (i *injector) holdFault(ctx context.Context, fault Fault) error {
 	if fault.Kind == KindKillMajority || fault.Kind == KindSplit {
 		defer i.beginOutage()()
 	}
-	return cluster.Sleep(ctx, fault.Duration)
+	return clock.Sleep(ctx, fault.Duration)
 }
 
 func (i *injector) stopAndRejoin(ctx context.Context, fault Fault) error {
@@ -121,7 +122,7 @@ func (i *injector) restartIsolated(ctx context.Context, fault Fault) error {
 		if err := i.cluster.Restart(nodeID); err != nil {
 			return err
 		}
-		return cluster.Sleep(ctx, isolationDuration)
+		return clock.Sleep(ctx, isolationDuration)
 	})
 }
 
@@ -173,7 +174,7 @@ func (i *injector) copyDisks(ctx context.Context, fault Fault) error {
 	if err := i.rejoinNodes(ctx, fault); err != nil {
 		return err
 	}
-	return cluster.Sleep(ctx, sightingDelay)
+	return clock.Sleep(ctx, sightingDelay)
 }
 
 func (i *injector) getDataDirectory(nodeID uint32) string {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/history"
 	"github.com/dorellpay/onelog/internal/request"
@@ -119,12 +120,7 @@ func (o *observer) beginOutage() (end func()) {
 func (o *observer) waitUntil(ctx context.Context, checkName string, timeout time.Duration, check func(context.Context) error) error {
 	checkContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	lastErr := check(checkContext)
-	for lastErr != nil && cluster.Sleep(checkContext, pollInterval) == nil {
-		if err := check(checkContext); err == nil || checkContext.Err() == nil {
-			lastErr = err
-		}
-	}
+	lastErr := clock.WaitUntil(checkContext, pollInterval, func() error { return check(checkContext) })
 	if lastErr == nil {
 		o.results.recordResult(checkName, nil)
 		return nil

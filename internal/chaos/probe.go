@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -71,7 +71,7 @@ func (p *probes) runLoops(ctx context.Context, writer *client.Client, nodes map[
 	}
 	for nodeID, connection := range nodes {
 		group.Go(func() {
-			for cluster.Sleep(ctx, probeInterval) == nil {
+			for clock.Sleep(ctx, probeInterval) == nil {
 				p.readCounters(ctx, nodeID, connection)
 			}
 		})
@@ -80,7 +80,7 @@ func (p *probes) runLoops(ctx context.Context, writer *client.Client, nodes map[
 }
 
 func (p *probes) incrementCounter(ctx context.Context, writer *client.Client, counter *probeCounter) {
-	for lastTime := time.Now(); cluster.Sleep(ctx, probeInterval) == nil; {
+	for lastTime := time.Now(); clock.Sleep(ctx, probeInterval) == nil; {
 		attemptContext, cancel := context.WithTimeout(ctx, probeWriteTimeout)
 		record, err := writer.Increment(attemptContext, counter.key, 1)
 		cancel()

@@ -1,4 +1,4 @@
-// Package clock abstracts the wall clock, which can jump.
+// Package clock abstracts the wall clock, which can jump, and provides cancelable waits.
 //
 // Timeouts and tickers use package time directly: they are monotonic, and
 // testing/synctest simulates them.

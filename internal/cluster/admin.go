@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -38,10 +39,7 @@ func (s *adminService) Reconcile(ctx context.Context, _ *adminv1.ReconcileReques
 }
 
 func (s *adminService) requestRound() {
-	select {
-	case s.roundRequests <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(s.roundRequests)
 }
 
 func (s *adminService) loadPlan(ctx context.Context) (storedPlan, error) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -80,7 +81,7 @@ func (c *Client) WaitForTopology(ctx context.Context) *Survey {
 			nodeStatus := survey.Statuses[descriptor.Id]
 			return planner.IsServing(descriptor, nodeStatus) && nodeStatus.TopologyVersion < version
 		})
-		if !isBehind || time.Now().After(deadline) || Sleep(ctx, leaderRetryDelay) != nil {
+		if !isBehind || time.Now().After(deadline) || clock.Sleep(ctx, leaderRetryDelay) != nil {
 			return survey
 		}
 	}
@@ -104,7 +105,7 @@ func (e PermanentError) Unwrap() error { return e.Err }
 
 // CallLeader calls the nodes of a shard in turn, the preferred leader first,
 // until call succeeds or returns a PermanentError. It follows the shard to other
-// nodes, and gives up after about 15 seconds without a leader.
+// nodes, and fails after about 15 seconds without a leader.
 func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(address string) error) error {
 	var deadline time.Time
 	for passCount := 1; ; passCount++ {
@@ -133,7 +134,7 @@ func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(addre
 		if deadline.IsZero() {
 			deadline = time.Now().Add(leaderTimeout)
 		}
-		if err := Sleep(ctx, leaderRetryDelay); err != nil {
+		if err := clock.Sleep(ctx, leaderRetryDelay); err != nil {
 			return err
 		}
 		if passCount >= minPassCount && time.Now().After(deadline) {

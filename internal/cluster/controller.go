@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -98,16 +99,12 @@ func (c *Controller) RegisterAdmin(registrar grpc.ServiceRegistrar) {
 
 // Run returns nil once ctx has ended and all its goroutines have exited.
 func (c *Controller) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(leadershipCheckInterval):
-		}
+	for clock.Sleep(ctx, leadershipCheckInterval) == nil {
 		if c.config.Node.IsMetadataLeader() {
 			c.runAsLeader(ctx)
 		}
 	}
+	return nil
 }
 
 func (c *Controller) runAsLeader(ctx context.Context) {
@@ -126,6 +123,6 @@ func (c *Controller) runAsLeader(ctx context.Context) {
 	if c.config.ScrubInterval > 0 {
 		tasks.Go(func() { c.runScrub(ctx, connections) })
 	}
-	newReconciler(c, connections, &tasks, stored).run(ctx)
+	newReconciler(c, connections, &tasks, stored).runRounds(ctx)
 	c.unsettledShards.Set(0)
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -186,7 +187,7 @@ func probeNode(ctx context.Context, connections *Connections, address string) (*
 	deadline := time.Now().Add(startTimeout)
 	nodeStatus, err := connections.getStatus(ctx, address, true)
 	for status.Code(err) == codes.Unavailable || nodeStatus.GetState() == nodev1.NodeStatus_STATE_STARTING {
-		if time.Now().After(deadline) || Sleep(ctx, 50*time.Millisecond) != nil {
+		if time.Now().After(deadline) || clock.Sleep(ctx, 50*time.Millisecond) != nil {
 			if err == nil {
 				err = errors.New("node is still starting")
 			}

@@ -33,7 +33,7 @@ type storedPlan struct {
 // the local node leads that group.
 type metadata struct{ node LocalNode }
 
-func (m metadata) execute(ctx context.Context, operation *onelogv1.Operation) (*onelogv1.Result, error) {
+func (m metadata) executeOperation(ctx context.Context, operation *onelogv1.Operation) (*onelogv1.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	response := m.node.Execute(ctx, keyspace.MetadataShard, &onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
@@ -47,15 +47,15 @@ func (m metadata) execute(ctx context.Context, operation *onelogv1.Operation) (*
 	}
 }
 
-func (m metadata) get(ctx context.Context, key string) (*onelogv1.Result, error) {
-	return m.execute(ctx, &onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+func (m metadata) getRecord(ctx context.Context, key string) (*onelogv1.Result, error) {
+	return m.executeOperation(ctx, &onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
 }
 
 func (m metadata) compareAndSet(ctx context.Context, key string, value []byte, expectedVersion uint64) (*onelogv1.Result, error) {
 	if len(value) > request.MaxValueSize {
 		return nil, fmt.Errorf("metadata record %q has %d bytes, limit %d", key, len(value), request.MaxValueSize)
 	}
-	return m.execute(ctx, &onelogv1.Operation{
+	return m.executeOperation(ctx, &onelogv1.Operation{
 		Type:            onelogv1.OperationType_OPERATION_TYPE_PUT,
 		Key:             []byte(key),
 		Value:           value,
@@ -67,7 +67,7 @@ func (m metadata) compareAndSet(ctx context.Context, key string, value []byte, e
 // loadPlan reads the plan linearizably, and returns cached if that is current.
 // A new metadata group gets its plan from the local topology.
 func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, error) {
-	record, err := m.get(ctx, planKey)
+	record, err := m.getRecord(ctx, planKey)
 	switch {
 	case err != nil:
 		return storedPlan{}, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -67,14 +66,4 @@ func RunAll(count int, task func(index int) error) error {
 	}
 	group.Wait()
 	return errors.Join(failures...)
-}
-
-// Sleep waits for duration, and returns the context's error if that ends first.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -71,7 +72,7 @@ func newReconciler(controller *Controller, connections *Connections, tasks *sync
 	}
 }
 
-func (r *reconciler) run(ctx context.Context) {
+func (r *reconciler) runRounds(ctx context.Context) {
 	var (
 		nextRound        = time.After(0)
 		update, planning <-chan time.Time
@@ -95,7 +96,7 @@ func (r *reconciler) run(ctx context.Context) {
 			awaitedCount = len(polls)
 			for _, poll := range polls {
 				round = poll.Round
-				r.tasks.Go(func() { r.poll(ctx, poll) })
+				r.tasks.Go(func() { r.pollNode(ctx, poll) })
 			}
 		case poll := <-r.pollResults:
 			r.finishedPolls = append(r.finishedPolls, poll)
@@ -132,7 +133,7 @@ func (r *reconciler) run(ctx context.Context) {
 	}
 }
 
-func (r *reconciler) poll(ctx context.Context, poll planner.Poll) {
+func (r *reconciler) pollNode(ctx context.Context, poll planner.Poll) {
 	poll.Status, _ = r.connections.getStatus(ctx, poll.Node.ClientAddress, poll.OmitReplicas)
 	select {
 	case r.pollResults <- poll:
@@ -187,7 +188,7 @@ func (r *reconciler) startActions(ctx context.Context) {
 			}
 			r.recordResult(ctx, result)
 			if result.err != nil || action.Kind == planner.TransferLeadership {
-				_ = Sleep(ctx, min(maxRetryDelay, retryStep*time.Duration(action.FailureCount+1)))
+				_ = clock.Sleep(ctx, min(maxRetryDelay, retryStep*time.Duration(action.FailureCount+1)))
 			}
 			select {
 			case r.actionResults <- result:

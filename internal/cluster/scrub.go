@@ -4,6 +4,8 @@ import (
 	"context"
 	"strconv"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // runScrub verifies one shard at a time, and pauses after each so that a pass
 // takes at least the scrub interval. The nodes throttle their own reads.
 func (c *Controller) runScrub(ctx context.Context, connections *Connections) {
-	for delay := c.config.ScrubInterval / scrubStartDivisor; Sleep(ctx, delay) == nil; {
+	for delay := c.config.ScrubInterval / scrubStartDivisor; clock.Sleep(ctx, delay) == nil; {
 		topology := c.config.Node.LoadTopology()
 		if topology == nil {
 			return
@@ -41,7 +43,7 @@ func (c *Controller) runScrub(ctx context.Context, connections *Connections) {
 
 // advanceScrub claims the next shard.
 func (c *Controller) advanceScrub(ctx context.Context, shardCount uint64) (uint32, error) {
-	record, err := c.metadata.get(ctx, scrubKey)
+	record, err := c.metadata.getRecord(ctx, scrubKey)
 	if err != nil {
 		return 0, err
 	}

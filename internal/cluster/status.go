@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -108,7 +109,7 @@ func CollectStatus(ctx context.Context, dial DialFunc, endpoints []string) (*Sta
 func (c *Client) SampleStatus(ctx context.Context) (*Status, error) {
 	start := time.Now()
 	earlier := c.TakeSurvey(ctx).GetStatus()
-	if err := Sleep(ctx, sampleInterval-time.Since(start)); err != nil {
+	if err := clock.Sleep(ctx, sampleInterval-time.Since(start)); err != nil {
 		return nil, err
 	}
 	elapsed := time.Since(start)

@@ -13,7 +13,7 @@ import (
 
 // summarize returns the status of three nodes with shards 0 to 2, all led by
 // node 1, after edit has changed what they report.
-func summarize(edit func(statuses map[uint32]*nodev1.NodeStatus)) *Status {
+func summarizeEditedStatuses(edit func(statuses map[uint32]*nodev1.NodeStatus)) *Status {
 	survey := &Survey{Topology: &nodev1.Topology{ReplicaCount: 3}, Statuses: make(map[uint32]*nodev1.NodeStatus), Failures: make(map[uint32]error)}
 	membership := &nodev1.Membership{Version: 1, NextReplicaId: 4}
 	for id := uint32(1); id <= 3; id++ {
@@ -35,7 +35,7 @@ func summarize(edit func(statuses map[uint32]*nodev1.NodeStatus)) *Status {
 }
 
 func TestStatus_NamesPinningThrottledAndLaggingShards(t *testing.T) {
-	status := summarize(func(statuses map[uint32]*nodev1.NodeStatus) {
+	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
 		statuses[2].PinningShardIds, statuses[3].PinningShardIds = []uint32{2}, []uint32{2}
 		statuses[3].Replicas[1].Throttled = true
 		statuses[1].Replicas[2].MatchIndexes[2] = 3
@@ -48,7 +48,7 @@ func TestStatus_NamesPinningThrottledAndLaggingShards(t *testing.T) {
 }
 
 func TestStatus_CountsNoLeaderWithoutMajority(t *testing.T) {
-	status := summarize(func(statuses map[uint32]*nodev1.NodeStatus) {
+	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
 		statuses[2].State, statuses[2].Problem = nodev1.NodeStatus_STATE_DAMAGED, "old disk"
 		delete(statuses, 3)
 	})
@@ -61,7 +61,7 @@ func TestStatus_CountsNoLeaderWithoutMajority(t *testing.T) {
 
 func TestStatus_RanksHottestShardsByRateUnlessIdle(t *testing.T) {
 	withWrites := func(first, second uint64) *Status {
-		return summarize(func(statuses map[uint32]*nodev1.NodeStatus) {
+		return summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
 			statuses[1].Replicas[1].WriteCount, statuses[1].Replicas[2].WriteCount = first, second
 		})
 	}

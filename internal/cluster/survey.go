@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -28,7 +29,7 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 			return fmt.Errorf("%s: %w", endpoints[index], err)
 		}
 		topologies[index] = topology
-		_ = Sleep(ctx, topologyGracePeriod*time.Duration(min(1, len(endpoints)-1)))
+		_ = clock.Sleep(ctx, topologyGracePeriod*time.Duration(min(1, len(endpoints)-1)))
 		cancel()
 		return nil
 	})

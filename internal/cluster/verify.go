@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -81,7 +82,7 @@ func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress
 func (c *Client) VerifyShard(ctx context.Context, shardID uint32) Verification {
 	result := c.compareReplicas(ctx, shardID)
 	for attempt := 1; attempt < maxCompareAttempts && result.Verdict == VerdictIncomplete; attempt++ {
-		if !slices.ContainsFunc(result.Replicas, func(replica ReplicaChecksum) bool { return replica.isSuperseded }) || Sleep(ctx, rand.N(leaderRetryDelay)) != nil {
+		if !slices.ContainsFunc(result.Replicas, func(replica ReplicaChecksum) bool { return replica.isSuperseded }) || clock.Sleep(ctx, rand.N(leaderRetryDelay)) != nil {
 			break
 		}
 		result = c.compareReplicas(ctx, shardID)
@@ -123,7 +124,7 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 		}
 		return nil
 	})
-	result.Verdict = judgeReplicas(result.Replicas)
+	result.Verdict = classifyReplicas(result.Replicas)
 	return result
 }
 
@@ -141,8 +142,8 @@ func (c *Client) getChecksum(ctx context.Context, nodeID, shardID uint32, index 
 	return c.GetNode(descriptor.ClientAddress).GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: shardID, Index: index})
 }
 
-// judgeReplicas marks the replicas that differ from a majority.
-func judgeReplicas(replicas []ReplicaChecksum) Verdict {
+// classifyReplicas marks the replicas that differ from a majority.
+func classifyReplicas(replicas []ReplicaChecksum) Verdict {
 	counts := make(map[string]int)
 	for _, replica := range replicas {
 		if replica.Checksum != "" {
@@ -181,7 +182,7 @@ func (c *Client) removeReplica(ctx context.Context, shardID uint32, divergent *R
 				return err
 			}
 			// A preferred leader takes leadership back, so the removal must follow at once.
-			if err := Sleep(ctx, 20*time.Millisecond); err != nil {
+			if err := clock.Sleep(ctx, 20*time.Millisecond); err != nil {
 				return err
 			}
 			leader = c.GetNode(planner.FindNode(c.GetTopology(), successor.NodeID).GetClientAddress())

@@ -110,19 +110,23 @@ func (c *Cluster) controlProcess(id uint32, verb string, action func(*process) e
 }
 
 // Kill sends SIGKILL and waits for the exit. It ignores a stopped node.
-func (c *Cluster) Kill(id uint32) error { return c.controlProcess(id, "kill", (*process).kill) }
+func (c *Cluster) Kill(id uint32) error { return c.controlProcess(id, "kill", (*process).killProcess) }
 
 // Terminate sends SIGTERM, waits for the exit, and fails unless the exit status
 // is 0. It ignores a stopped node.
 func (c *Cluster) Terminate(id uint32) error {
-	return c.controlProcess(id, "terminate", (*process).terminate)
+	return c.controlProcess(id, "terminate", (*process).terminateProcess)
 }
 
 // Pause sends SIGSTOP.
-func (c *Cluster) Pause(id uint32) error { return c.controlProcess(id, "pause", (*process).pause) }
+func (c *Cluster) Pause(id uint32) error {
+	return c.controlProcess(id, "pause", (*process).pauseProcess)
+}
 
 // Resume sends SIGCONT.
-func (c *Cluster) Resume(id uint32) error { return c.controlProcess(id, "resume", (*process).resume) }
+func (c *Cluster) Resume(id uint32) error {
+	return c.controlProcess(id, "resume", (*process).resumeProcess)
+}
 
 // Restart starts a stopped node, or kills and starts a running one. It does not
 // wait until the node is ready.

@@ -76,7 +76,7 @@ func (p *process) sendStopSignal(signal syscall.Signal) error {
 	return nil
 }
 
-func (p *process) kill() error {
+func (p *process) killProcess() error {
 	if err := p.sendStopSignal(syscall.SIGKILL); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (p *process) kill() error {
 	return nil
 }
 
-func (p *process) terminate() error {
+func (p *process) terminateProcess() error {
 	if !p.isRunning() {
 		return nil
 	}
@@ -96,16 +96,16 @@ func (p *process) terminate() error {
 	case <-p.exited:
 		return p.err
 	case <-time.After(stopTimeout):
-		return errors.Join(errStopTimeout, p.kill())
+		return errors.Join(errStopTimeout, p.killProcess())
 	}
 }
 
-func (p *process) pause() error {
+func (p *process) pauseProcess() error {
 	p.paused.Store(true)
 	return p.handle.Signal(syscall.SIGSTOP)
 }
 
-func (p *process) resume() error {
+func (p *process) resumeProcess() error {
 	p.paused.Store(false)
 	return p.handle.Signal(syscall.SIGCONT)
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -142,19 +143,8 @@ func (c *Cluster) checkLeaders(statuses map[uint32]*nodev1.NodeStatus) error {
 
 // waitUntil polls check until it returns nil or ctx ends.
 func waitUntil(ctx context.Context, operation string, check func() error) error {
-	var lastErr error
-	for {
-		err := check()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s: %w\nlast check: %w", operation, context.Cause(ctx), lastErr)
-		case <-time.After(pollInterval):
-		}
+	if err := clock.WaitUntil(ctx, pollInterval, check); err != nil {
+		return fmt.Errorf("%s: %w\nlast check: %w", operation, context.Cause(ctx), err)
 	}
+	return nil
 }

@@ -63,7 +63,7 @@ func SetFaults(cluster *devcluster.Cluster, id uint32, faults Faults) error {
 	return syscall.Kill(node.PID, syscall.SIGUSR1)
 }
 
-// faultState is immutable. replaced is closed when another takes its place.
+// faultState is immutable. replaced is closed when a newer state replaces it.
 type faultState struct {
 	Faults
 	replaced chan struct{}

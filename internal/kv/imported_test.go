@@ -14,7 +14,7 @@ func TestImportedPut_KeepsVersionUnlessThatLowersOrReusesIt(t *testing.T) {
 		message := buildPut(key, []byte(value), 0)
 		message.Operations[0].Imported = &onelogv1.Imported{Version: version}
 		defer shard.flushAll()
-		return shard.execute(message).Results[0].Version
+		return shard.executeRequest(message).Results[0].Version
 	}
 	require.EqualValues(t, 100, importRecord("a", "x", 100))
 	require.EqualValues(t, 7, importRecord("b", "x", 7), "a version below the shard's counter")
@@ -24,8 +24,8 @@ func TestImportedPut_KeepsVersionUnlessThatLowersOrReusesIt(t *testing.T) {
 	require.EqualValues(t, 102, importRecord("a", "x", 100), "a repeat of the older record")
 	require.EqualValues(t, 500, importRecord("b", "z", 500))
 	require.EqualValues(t, 8, importRecord("c", "z", 8))
-	shard.restart()
-	require.EqualValues(t, 501, shard.execute(buildPut("c", nil, 0)).Results[0].Version)
+	shard.restartShard()
+	require.EqualValues(t, 501, shard.executeRequest(buildPut("c", nil, 0)).Results[0].Version)
 }
 
 func TestImportedIdempotencyRecord_IsRefusedWhenItsResponseDoesNotFit(t *testing.T) {
@@ -36,6 +36,6 @@ func TestImportedIdempotencyRecord_IsRefusedWhenItsResponseDoesNotFit(t *testing
 	damaged.FailedIndex = 1
 	message := buildPut("a", appendResponse(fingerprint[:], damaged), 1000)
 	message.Operations[0].Imported = &onelogv1.Imported{Version: 1, IdempotencyKey: retry.Idempotency.Key}
-	shard.execute(message)
-	requireError(t, shard.execute(retry), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+	shard.executeRequest(message)
+	requireError(t, shard.executeRequest(retry), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
 }

@@ -35,23 +35,23 @@ func requireError(t *testing.T, response *onelogv1.Response, outcome onelogv1.Ou
 
 func TestSession_RefusesLateDuplicateAfterItsResultIsDropped(t *testing.T) {
 	for name, later := range map[string]func(*testShard){
-		"answered": func(shard *testShard) { shard.execute(buildIncrement(2, 2, 5000)) },
+		"answered": func(shard *testShard) { shard.executeRequest(buildIncrement(2, 2, 5000)) },
 		"expired": func(shard *testShard) {
 			shard.now = 50_000
-			shard.execute(buildIncrement(2, 1, 60_000))
+			shard.executeRequest(buildIncrement(2, 1, 60_000))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			shard := newTestShard(t)
-			shard.execute(buildIncrement(1, 1, 5000))
+			shard.executeRequest(buildIncrement(1, 1, 5000))
 			shard.applyAll()
 			later(shard)
 			shard.flushAll()
-			shard.restart()
+			shard.restartShard()
 			shard.now = 1000
 
-			requireError(t, shard.execute(buildIncrement(1, 1, 5000)), onelogv1.Outcome_OUTCOME_UNKNOWN, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
-			require.EqualValues(t, 3, shard.execute(buildIncrement(3, 3, 60_000)).Results[0].Counter)
+			requireError(t, shard.executeRequest(buildIncrement(1, 1, 5000)), onelogv1.Outcome_OUTCOME_UNKNOWN, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+			require.EqualValues(t, 3, shard.executeRequest(buildIncrement(3, 3, 60_000)).Results[0].Counter)
 		})
 	}
 }
@@ -60,7 +60,7 @@ func TestSession_KeepsOnlyUnansweredResults(t *testing.T) {
 	shard := newTestShard(t)
 	const window, count = 10, 5000
 	for sequence := uint64(1); sequence <= count; sequence++ {
-		shard.execute(buildIncrement(sequence, max(sequence, window)-window+1, 5000))
+		shard.executeRequest(buildIncrement(sequence, max(sequence, window)-window+1, 5000))
 		shard.applyAll()
 	}
 	current := shard.state.sessions.sessions[7]
@@ -68,7 +68,7 @@ func TestSession_KeepsOnlyUnansweredResults(t *testing.T) {
 	require.Less(t, len(current.responses), 1000)
 	require.Equal(t, current.getSize(), shard.state.sessions.size)
 	for sequence := uint64(count - window + 1); sequence <= count; sequence++ {
-		require.EqualValues(t, sequence, shard.execute(buildIncrement(sequence, 1, 5000)).Results[0].Counter)
+		require.EqualValues(t, sequence, shard.executeRequest(buildIncrement(sequence, 1, 5000)).Results[0].Counter)
 	}
 }
 
@@ -77,7 +77,7 @@ func TestIdempotencyKey_RefusesOtherParametersUntilItExpires(t *testing.T) {
 	send := func(value string) *onelogv1.Response {
 		request := buildPut("key", []byte(value), 0)
 		request.Idempotency = &onelogv1.Idempotency{Key: []byte("payment"), RetentionMs: 100}
-		return shard.execute(request)
+		return shard.executeRequest(request)
 	}
 	require.EqualValues(t, 1, send("first").Results[0].Version)
 	requireError(t, send("second"), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
@@ -88,7 +88,7 @@ func TestIdempotencyKey_RefusesOtherParametersUntilItExpires(t *testing.T) {
 
 func TestReadRecords_NeedsTimeWhenExpiryIsAheadOfShardTime(t *testing.T) {
 	shard := newTestShard(t)
-	shard.execute(buildPut("token", []byte("value"), 100))
+	shard.executeRequest(buildPut("token", []byte("value"), 100))
 	shard.applyAll()
 	read := func(now uint64, consistency onelogv1.Consistency) (*onelogv1.Response, ReadStatus) {
 		request := &onelogv1.Request{Operations: []*onelogv1.Operation{buildGet("token")}, Consistency: consistency}
@@ -109,19 +109,19 @@ func TestReadRecords_NeedsTimeWhenExpiryIsAheadOfShardTime(t *testing.T) {
 
 func TestEvaluateRequest_RefusesOversizedResponse(t *testing.T) {
 	shard := newTestShard(t)
-	shard.execute(buildPut("large", bytes.Repeat([]byte{1}, 1<<20), 0))
+	shard.executeRequest(buildPut("large", bytes.Repeat([]byte{1}, 1<<20), 0))
 	request := buildPut("large", nil, 0)
 	for range 5 {
 		request.Operations = append([]*onelogv1.Operation{buildGet("large")}, request.Operations...)
 	}
-	requireError(t, shard.execute(request), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE)
-	require.Len(t, shard.execute(&onelogv1.Request{Operations: request.Operations[:1]}).Results[0].Value, 1<<20)
+	requireError(t, shard.executeRequest(request), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE)
+	require.Len(t, shard.executeRequest(&onelogv1.Request{Operations: request.Operations[:1]}).Results[0].Value, 1<<20)
 }
 
 func TestScanRecords_PagesThroughPrefix(t *testing.T) {
 	shard := newTestShard(t)
 	for _, key := range []string{"{p}/\xfe", "{p}/\xff", "{p}/\xff\x00", "{p}/\xff\xff", "{p}0"} {
-		shard.execute(buildPut(key, nil, 0))
+		shard.executeRequest(buildPut(key, nil, 0))
 	}
 	shard.flushAll()
 	scan := func(startAfter string) (keys []string, more bool) {
@@ -146,7 +146,7 @@ func TestScanRecords_PagesThroughPrefix(t *testing.T) {
 
 func FuzzApplyEntry(f *testing.F) {
 	shard := newTestShard(f)
-	shard.execute(buildIncrement(1, 1, 5000))
+	shard.executeRequest(buildIncrement(1, 1, 5000))
 	shard.applyAll()
 	f.Add(shard.log[0], shard.state.Export().Sessions)
 	f.Fuzz(func(t *testing.T, entry, sessions []byte) {

@@ -24,7 +24,7 @@ type model struct {
 	lastVersion uint64
 }
 
-func (m *model) execute(operations []*onelogv1.Operation, now uint64) *onelogv1.Response {
+func (m *model) executeOperations(operations []*onelogv1.Operation, now uint64) *onelogv1.Response {
 	records, version := maps.Clone(m.records), m.lastVersion
 	maps.DeleteFunc(records, func(_ string, r modelRecord) bool { return r.expiresAt != 0 && r.expiresAt <= now })
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
@@ -113,7 +113,7 @@ func requireEqualResponses(t require.TestingT, expected, actual *onelogv1.Respon
 			response.Error.Message = ""
 		}
 	}
-	require.True(t, expected.EqualVT(actual), "expected %v, got %v", expected, actual)
+	require.True(t, expected.EqualVT(actual), "expected %v, actual %v", expected, actual)
 }
 
 // Fetches, entry boundaries, application, flushes and restarts interleave
@@ -128,12 +128,12 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 		evaluate := func(task *Task) {
 			response := shard.evaluator.EvaluateRequest(task, shard.now, &shard.scratch)
 			if response == nil {
-				shard.fetch(task)
+				shard.fetchRecords(task)
 				unfinished = append(unfinished, task)
 				return
 			}
 			if firstResponses[task.Request] == nil || !task.IsWrite() {
-				firstResponses[task.Request] = expected.execute(task.Request.Operations, shard.evaluator.GetEntryTime())
+				firstResponses[task.Request] = expected.executeOperations(task.Request.Operations, shard.evaluator.GetEntryTime())
 			}
 			requireEqualResponses(t, firstResponses[task.Request], response)
 		}
@@ -170,7 +170,7 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 			"restart": func(*rapid.T) {
 				shard.applyAll()
 				before := shard.state.Export()
-				shard.restart()
+				shard.restartShard()
 				require.True(t, before.EqualVT(shard.state.Export()))
 				unfinished = nil
 			},

@@ -42,7 +42,7 @@ func TestCapturePage_GivesSamePageAsWholeMemtables(t *testing.T) {
 					if rapid.IntRange(0, 2).Draw(t, "kind") == 0 {
 						write.Operations[0] = &onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_DELETE, Key: []byte(key)}
 					}
-					shard.execute(write)
+					shard.executeRequest(write)
 				}
 				shard.applyAll()
 			},
@@ -57,7 +57,7 @@ func TestCapturePage_GivesSamePageAsWholeMemtables(t *testing.T) {
 				expected, expectedStatus := shard.scanTables(task, shard.now, shard.state.CaptureMemtables()...)
 				actual, status := shard.scanTables(task, shard.now, shard.state.CapturePage(task, lower, upper, shard.now))
 				require.Equal(t, expectedStatus, status)
-				require.True(t, expected.EqualVT(actual), "expected %v, got %v", expected, actual)
+				require.True(t, expected.EqualVT(actual), "expected %v, actual %v", expected, actual)
 			},
 		})
 	})
@@ -67,7 +67,7 @@ func TestCapturePage_CopiesOnlyOnePage(t *testing.T) {
 	for valueSize, expectedCount := range map[int]int{10: 11, maxResultBytes / 4: 4} {
 		shard, task := newTestShard(t), newScanTask("", 10)
 		for index := range 20 {
-			shard.execute(buildPut(fmt.Sprint("{p}/", index), make([]byte, valueSize), 0))
+			shard.executeRequest(buildPut(fmt.Sprint("{p}/", index), make([]byte, valueSize), 0))
 			shard.applyAll()
 		}
 		lower, upper := task.GetScanBounds()
@@ -84,7 +84,7 @@ func BenchmarkCapturePage(b *testing.B) {
 				if index < 20 {
 					partition = "p"
 				}
-				shard.execute(buildPut(fmt.Sprintf("{%s}/%d", partition, index), make([]byte, 100), 0))
+				shard.executeRequest(buildPut(fmt.Sprintf("{%s}/%d", partition, index), make([]byte, 100), 0))
 			}
 			shard.applyAll()
 			lower, upper := task.GetScanBounds()

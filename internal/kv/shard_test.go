@@ -58,7 +58,7 @@ func newTestShard(t require.TestingT) *testShard {
 	s := &testShard{t: t, now: 1000, engine: mapEngine{}, flushedState: &nodev1.AppliedState{}}
 	// Keys that end in an even byte pass the filter even if they are absent.
 	s.scratch.MayContain = func(key []byte) bool { return s.engine[string(key)] != nil || key[len(key)-1]%2 == 0 }
-	s.restart()
+	s.restartShard()
 	return s
 }
 
@@ -68,15 +68,15 @@ func newTask(request *onelogv1.Request) *Task {
 	return task
 }
 
-func (s *testShard) fetch(task *Task) { require.NoError(s.t, task.FetchRecords(s.engine, nil)) }
+func (s *testShard) fetchRecords(task *Task) { require.NoError(s.t, task.FetchRecords(s.engine, nil)) }
 
-// execute evaluates a request without applying it.
-func (s *testShard) execute(request *onelogv1.Request) *onelogv1.Response {
+// executeRequest evaluates a request without applying it.
+func (s *testShard) executeRequest(request *onelogv1.Request) *onelogv1.Response {
 	task := newTask(request)
 	if response := s.evaluator.EvaluateRequest(task, s.now, &s.scratch); response != nil {
 		return response
 	}
-	s.fetch(task)
+	s.fetchRecords(task)
 	return s.evaluator.EvaluateRequest(task, s.now, &s.scratch)
 }
 
@@ -124,8 +124,8 @@ func (s *testShard) flushAll() {
 	s.advanceFlush()
 }
 
-// restart recovers from the engine and the sealed entries.
-func (s *testShard) restart() {
+// restartShard recovers from the engine and the sealed entries.
+func (s *testShard) restartShard() {
 	var err error
 	s.state, err = NewState(s.flushedState)
 	require.NoError(s.t, err)

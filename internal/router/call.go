@@ -120,8 +120,8 @@ func (c *call) appendSession(session *onelogv1.Session) {
 
 func (c *call) getCost() int64 { return int64(cap(c.encoded)) + callOverhead }
 
-// withdraw makes the current attempt stale, and reports whether it was sent.
-func (c *call) withdraw() (wasSent bool) {
+// withdrawAttempt makes the current attempt stale, and reports whether it was sent.
+func (c *call) withdrawAttempt() (wasSent bool) {
 	c.link = nil
 	return c.state.Swap((c.state.Load()/2+1)*2)%2 == 1
 }
@@ -138,7 +138,7 @@ func (c *call) withdrawUnsent() bool {
 
 // withdrawUnanswered withdraws the current attempt without its response.
 func (c *call) withdrawUnanswered() {
-	if c.withdraw() && !c.isRead {
+	if c.withdrawAttempt() && !c.isRead {
 		c.isUnknown = true
 	}
 }

@@ -17,8 +17,8 @@ const electionDelay = 600 * time.Millisecond
 func TestDo_FollowsLeaderHintOnce(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.SetHandler(servertest.NewLeaderHandler(3))
-		requireAppliedBy(t, 3, f.write(1, 15*time.Millisecond))
-		requireAppliedBy(t, 3, f.write(1, 15*time.Millisecond))
+		requireAppliedBy(t, 3, f.sendWrite(1, 15*time.Millisecond))
+		requireAppliedBy(t, 3, f.sendWrite(1, 15*time.Millisecond))
 		require.Len(t, f.TakeWrites(), 3)
 	})
 }
@@ -33,7 +33,7 @@ func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 		},
 		"power loss": func(f fixture) { f.Nodes[1].Process.PowerOff() },
 		"one-way":    func(f fixture) { f.Fabric.Block([]string{"node1"}, []string{servertest.ClientHost, "node2", "node3"}) },
-		"responsive but stuck": func(f fixture) {
+		"responsive but stalled": func(f fixture) {
 			f.SetHandler(func(a servertest.Attempt) {
 				if a.NodeID != 1 {
 					a.Fail(request.NotApplied, notLeader, 1)
@@ -84,12 +84,12 @@ func TestDo_AvoidsNodeThatIsKnownToBeSilent(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Nodes[1].Process.SetPaused(true)
 		f.SetHandler(servertest.NewLeaderHandler(3))
-		requireAppliedBy(t, 3, f.write(1, 320*time.Millisecond))
-		requireAppliedBy(t, 3, f.write(2, 20*time.Millisecond))
+		requireAppliedBy(t, 3, f.sendWrite(1, 320*time.Millisecond))
+		requireAppliedBy(t, 3, f.sendWrite(2, 20*time.Millisecond))
 
 		f.Nodes[1].Process.SetPaused(false)
 		f.SetHandler(servertest.NewLeaderHandler(1))
-		requireAppliedBy(t, 1, f.write(1, 50*time.Millisecond))
+		requireAppliedBy(t, 1, f.sendWrite(1, 50*time.Millisecond))
 	})
 }
 
@@ -154,9 +154,9 @@ func TestSubmit_HoldsRequestsWhileShardHasNoLeader(t *testing.T) {
 func TestDo_RelaysWhenOnlyClientCannotReachLeader(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Fabric.Partition([]string{servertest.ClientHost}, []string{"node1"})
-		requireAppliedBy(t, 1, f.write(1, 850*time.Millisecond))
+		requireAppliedBy(t, 1, f.sendWrite(1, 850*time.Millisecond))
 		for range 30 {
-			requireAppliedBy(t, 1, f.write(2, 30*time.Millisecond))
+			requireAppliedBy(t, 1, f.sendWrite(2, 30*time.Millisecond))
 			time.Sleep(100 * time.Millisecond)
 		}
 	})
@@ -166,11 +166,11 @@ func TestDo_ReconnectsWhenLeaderReturnsAfterLongOutage(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Nodes[1].Process.Kill()
 		f.SetHandler(servertest.NewLeaderHandler(2))
-		requireAppliedBy(t, 2, f.write(1, 50*time.Millisecond))
+		requireAppliedBy(t, 2, f.sendWrite(1, 50*time.Millisecond))
 		time.Sleep(time.Minute)
 		f.StartNode(1)
 		f.SetHandler(servertest.NewLeaderHandler(1))
-		requireAppliedBy(t, 1, f.write(1, 50*time.Millisecond))
+		requireAppliedBy(t, 1, f.sendWrite(1, 50*time.Millisecond))
 	})
 }
 
@@ -195,7 +195,7 @@ func TestDo_FindsLeaderOnNewNode(t *testing.T) {
 						a.Fail(request.NotApplied, notLeader, hint)
 					}
 				})
-				requireAppliedBy(t, 3, f.write(1, time.Second))
+				requireAppliedBy(t, 3, f.sendWrite(1, time.Second))
 			})
 		})
 	}
@@ -208,7 +208,7 @@ func TestDo_SendsNothingToAnotherCluster(t *testing.T) {
 		f.Topology.Store(topology)
 		f.StartNode(1)
 		time.Sleep(time.Second)
-		requireFailure(t, request.NotApplied, timeout, f.write(1, 3*time.Second))
+		requireFailure(t, request.NotApplied, timeout, f.sendWrite(1, 3*time.Second))
 		require.Empty(t, f.TakeWrites())
 	})
 }

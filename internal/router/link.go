@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -77,8 +78,8 @@ func (l *link) getDowntime(now time.Duration) time.Duration {
 	return 0
 }
 
-// retire ends the link to a node that left the routing.
-func (l *link) retire() {
+// retireLink ends the link to a node that left the routing.
+func (l *link) retireLink() {
 	l.markUnusable(l.router.getNow())
 	l.cancel()
 }
@@ -87,17 +88,17 @@ func (l *link) getFailure() *onelogv1.Error {
 	return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d at %s: %v", l.nodeID, l.address, *l.failure.Load())
 }
 
-// start is called with a shard's mutex held and the router open, so Close cannot
+// startLink is called with a shard's mutex held and the router open, so Close cannot
 // miss the goroutine.
-func (l *link) start() {
+func (l *link) startLink() {
 	l.startOnce.Do(func() {
 		l.trigger = rpc.NewBatchTrigger()
-		l.router.group.Go(l.run)
+		l.router.group.Go(l.runStreams)
 	})
 }
 
-// enqueue queues an attempt on a started link.
-func (l *link) enqueue(a attempt) {
+// enqueueAttempt queues an attempt on a started link.
+func (l *link) enqueueAttempt(a attempt) {
 	l.mutex.Lock()
 	l.queue = append(l.queue, a)
 	mustFire := l.trigger.Update(len(l.queue), int(l.inFlightCount.Load()))
@@ -134,8 +135,8 @@ func (l *link) acceptsProbe(now time.Duration) bool {
 	return now-pingedAt < sweepInterval/2
 }
 
-// hastenReconnection skips gRPC's backoff when a peer reports the node as leader.
-func (l *link) hastenReconnection(now time.Duration) {
+// skipReconnectBackoff skips gRPC's backoff when a peer reports the node as leader.
+func (l *link) skipReconnectBackoff(now time.Duration) {
 	previous := l.hastenedAt.Load()
 	if connection := l.connection.Load(); connection != nil &&
 		now-time.Duration(previous) >= reconnectDelay && l.hastenedAt.CompareAndSwap(previous, int64(now)) {
@@ -143,7 +144,7 @@ func (l *link) hastenReconnection(now time.Duration) {
 	}
 }
 
-func (l *link) run() {
+func (l *link) runStreams() {
 	connection, err := l.router.config.Dial(l.address)
 	if err != nil {
 		l.failAttempts(err)
@@ -154,9 +155,7 @@ func (l *link) run() {
 	// Only the first stream has attempts waiting for it, and must fail fast.
 	for waitsForReady := false; ; waitsForReady = true {
 		l.failAttempts(l.runStream(connection, waitsForReady))
-		select {
-		case <-time.After(reconnectDelay):
-		case <-l.ctx.Done():
+		if clock.Sleep(l.ctx, reconnectDelay) != nil {
 			return
 		}
 	}

@@ -58,8 +58,8 @@ func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
 	}
 	encoded, _ := (&onelogv1.Request{ProbeShardId: s.id}).MarshalVT()
 	s.router.probeCount.Add(1)
-	target.start()
-	target.enqueue(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
+	target.startLink()
+	target.enqueueAttempt(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
 	// The probe serves as a ping.
 	target.pingedAt.CompareAndSwap(0, int64(now))
 }
@@ -86,7 +86,7 @@ func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv
 			s.sendProbe(hinted, true, now)
 		}
 	default:
-		hinted.hastenReconnection(now)
+		hinted.skipReconnectBackoff(now)
 		if !s.router.config.IsForwarder && !s.leader.isUsable() && hinted.getDowntime(now) >= relayDelay+relayLatencyFactor*s.probeLatency {
 			s.leader, s.relay, s.relayUntil = hinted, source, now+relayDuration
 			s.moveCalls(now, func(current *link) bool { return !current.isUsable() })
@@ -103,7 +103,7 @@ func (s *shard) moveCalls(now time.Duration, shouldLeave func(*link) bool) {
 			s.router.retryCount.Add(1)
 		}
 		if c.link == nil {
-			s.dispatch(c, now)
+			s.dispatchCall(c, now)
 		}
 	}
 }

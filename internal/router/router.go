@@ -128,7 +128,7 @@ func (r *Router) Close() {
 			var ended []*call
 			s.mutex.Lock()
 			for s.head != nil {
-				ended = append(ended, s.abandon(s.head, errClosed))
+				ended = append(ended, s.abandonCall(s.head, errClosed))
 			}
 			s.mutex.Unlock()
 			deliverResponses(ended)

@@ -32,7 +32,7 @@ func runTest(t *testing.T, test func(*testing.T, fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := fixture{Cluster: servertest.StartCluster(t), t: t}
 		f.client = f.NewClient(client.Config{})
-		requireAppliedBy(t, 1, f.write(1, time.Second))
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
 		f.TakeWrites()
 		test(t, f)
 	})
@@ -48,7 +48,7 @@ func (f fixture) newContext(timeout time.Duration) context.Context {
 	return ctx
 }
 
-func (f fixture) write(shard uint32, timeout time.Duration) *onelogv1.Response {
+func (f fixture) sendWrite(shard uint32, timeout time.Duration) *onelogv1.Response {
 	return f.client.Do(f.newContext(timeout), newIncrement(shard))
 }
 
@@ -102,7 +102,7 @@ func TestSession_CountsSequenceNumbersPerShard(t *testing.T) {
 		})
 		f.submitWrites(2, 1, time.Minute)
 		for _, shard := range []uint32{2, 2, 3, 3} {
-			requireAppliedBy(t, 1, f.write(shard, time.Second))
+			requireAppliedBy(t, 1, f.sendWrite(shard, time.Second))
 		}
 		var actual [][3]uint64
 		for _, a := range f.TakeWrites() {
@@ -115,7 +115,7 @@ func TestSession_CountsSequenceNumbersPerShard(t *testing.T) {
 func TestSession_ExpiresByClusterTimeAndDeadline(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		for deadline, expected := range map[time.Duration]time.Duration{time.Second: 2 * time.Minute, 10 * time.Minute: 10 * time.Minute, 9 * time.Hour: 55 * time.Minute} {
-			requireAppliedBy(t, 1, f.write(1, deadline))
+			requireAppliedBy(t, 1, f.sendWrite(1, deadline))
 			expiresAt := time.UnixMilli(int64(f.TakeWrites()[0].Request.Session.ExpiresAtMs))
 			require.WithinRange(t, expiresAt, time.Now().Add(servertest.ClockOffset+expected), time.Now().Add(servertest.ClockOffset+expected+time.Minute))
 		}
@@ -164,7 +164,7 @@ func TestDo_ReportsOutcomeOfAllAttempts(t *testing.T) {
 					a.Fail(test.first.outcome, test.first.code, 0)
 				})
 				// Attempts start at multiples of the sweep interval, so none is in flight then.
-				requireFailure(t, test.expected.outcome, test.expected.code, f.write(1, 1010*time.Millisecond))
+				requireFailure(t, test.expected.outcome, test.expected.code, f.sendWrite(1, 1010*time.Millisecond))
 				writes := f.TakeWrites()
 				require.Less(t, len(writes), 25)
 				for _, a := range writes {
@@ -187,15 +187,18 @@ func TestSubmit_ReportsUnknownOnlyForSentWritesWhenContextEnds(t *testing.T) {
 }
 
 func TestSubmit_EndsRequestBehindManyOlderOnes(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		f.handleWrites(func(servertest.Attempt) {})
-		older := f.submitWrites(1, 5000, 2*time.Second)
-		startTime := time.Now()
-		requireFailure(t, request.NotApplied, timeout, <-f.submitWrites(1, 1, 100*time.Millisecond))
-		require.Less(t, time.Since(startTime), 500*time.Millisecond)
-		time.Sleep(2*time.Second + 25*time.Millisecond - time.Since(startTime))
-		require.Len(t, older, 5000)
-	})
+	// A request within the window of 4,096 is sent, and one beyond it is not.
+	for olderCount, expectedOutcome := range map[int]onelogv1.Outcome{4095: request.Unknown, 5000: request.NotApplied} {
+		runTest(t, func(t *testing.T, f fixture) {
+			f.handleWrites(func(servertest.Attempt) {})
+			older := f.submitWrites(1, olderCount, 2*time.Second)
+			startTime := time.Now()
+			requireFailure(t, expectedOutcome, timeout, <-f.submitWrites(1, 1, 100*time.Millisecond))
+			require.Less(t, time.Since(startTime), 500*time.Millisecond)
+			time.Sleep(2*time.Second + 25*time.Millisecond - time.Since(startTime))
+			require.Len(t, older, olderCount)
+		})
+	}
 }
 
 func TestClose_EndsEveryRequest(t *testing.T) {
@@ -205,7 +208,7 @@ func TestClose_EndsEveryRequest(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		require.NoError(t, f.client.Close())
 		requireFailure(t, request.Unknown, unavailable, <-responses)
-		requireFailure(t, request.NotApplied, unavailable, f.write(2, time.Hour))
+		requireFailure(t, request.NotApplied, unavailable, f.sendWrite(2, time.Hour))
 	})
 }
 
@@ -277,11 +280,11 @@ func TestDo_RetriesBriefOverload(t *testing.T) {
 			f.SetHandler(servertest.NewLeaderHandler(1))
 			a.Fail(request.NotApplied, overloaded, 0)
 		})
-		requireAppliedBy(t, 1, f.write(1, time.Second))
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
 	})
 }
 
-func TestSubmit_BoundsStuckShardAndAdmitsOthers(t *testing.T) {
+func TestSubmit_BoundsStalledShardAndAdmitsOthers(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.client = f.NewClient(client.Config{MaxOutstandingBytes: 64 << 10})
 		f.handleWrites(func(a servertest.Attempt) {
@@ -292,7 +295,7 @@ func TestSubmit_BoundsStuckShardAndAdmitsOthers(t *testing.T) {
 		responses := f.submitWrites(1, 1000, time.Minute)
 		require.Greater(t, len(responses), 850)
 		requireFailure(t, request.NotApplied, overloaded, <-responses)
-		requireAppliedBy(t, 1, f.write(2, 20*time.Millisecond))
+		requireAppliedBy(t, 1, f.sendWrite(2, 20*time.Millisecond))
 	})
 }
 
@@ -312,7 +315,7 @@ func TestDo_AddsNoDelayWhenIdle(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Fabric.SetLatency(time.Millisecond, time.Millisecond)
 		startTime := time.Now()
-		requireAppliedBy(t, 1, f.write(1, time.Second))
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
 		require.Equal(t, 2*time.Millisecond, time.Since(startTime))
 	})
 }

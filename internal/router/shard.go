@@ -96,13 +96,13 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	// All callers of a hot shard share its mutex, and enqueue can wake a thread.
 	// If the link fails meanwhile, a sweep withdraws the unsent attempt.
 	if target != nil {
-		target.enqueue(first)
+		target.enqueueAttempt(first)
 	}
 	return nil
 }
 
 // isFull applies MaxOutstandingBytes. Beyond it, only shards below an equal share
-// of it are admitted, so that stuck shards exclude no other. It takes no lock and
+// of it are admitted, so that stalled shards exclude no other. It takes no lock and
 // precedes encoding, because refusals must be cheap when they are frequent.
 func (s *shard) isFull() bool {
 	r := s.router
@@ -130,7 +130,7 @@ func (s *shard) advanceWindow(finished *call) {
 		s.heldCount--
 		// A sweep ends a call that has expired, which then stays "not applied".
 		if now := s.router.getNow(); c.getEndReason(now) == nil {
-			s.dispatch(c, now)
+			s.dispatchCall(c, now)
 		}
 	}
 }
@@ -140,10 +140,10 @@ func (s *shard) addOutstandingBytes(delta int64) {
 	s.router.outstandingBytes.Add(delta)
 }
 
-// dispatch starts an attempt of a waiting call if there is a node to send it to.
-func (s *shard) dispatch(c *call, now time.Duration) {
+// dispatchCall starts an attempt of a waiting call if there is a node to send it to.
+func (s *shard) dispatchCall(c *call, now time.Duration) {
 	if target, next := s.startAttempt(c, now); target != nil {
-		target.enqueue(next)
+		target.enqueueAttempt(next)
 	}
 }
 
@@ -169,7 +169,7 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 		return nil, attempt{}
 	}
 	c.dispatchedAt = now
-	c.link.start()
+	c.link.startLink()
 	return c.link, next
 }
 
@@ -188,10 +188,10 @@ func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Respo
 			c.withdrawUnanswered()
 			response = request.NewRefusal(0, source.getFailure())
 		} else {
-			c.withdraw()
+			c.withdrawAttempt()
 		}
-		if isFinished = !s.retry(c, source, response, now); isFinished {
-			s.finish(c, response)
+		if isFinished = !s.retryCall(c, source, response, now); isFinished {
+			s.finishCall(c, response)
 		}
 		if response.Error == nil {
 			s.limiter.RecordResult()
@@ -203,8 +203,8 @@ func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Respo
 	}
 }
 
-// retry schedules another attempt, unless response is the call's result.
-func (s *shard) retry(c *call, source *link, response *onelogv1.Response, now time.Duration) bool {
+// retryCall schedules another attempt, unless response is the call's result.
+func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, now time.Duration) bool {
 	r := s.router
 	if !request.IsTransient(response) {
 		// Either can mean that the session's expiry was based on a wrong cluster time.
@@ -236,7 +236,7 @@ func (s *shard) retry(c *call, source *link, response *onelogv1.Response, now ti
 	}
 	c.response = response
 	r.retryCount.Add(1)
-	s.dispatch(c, now)
+	s.dispatchCall(c, now)
 	return true
 }
 
@@ -256,8 +256,8 @@ func (s *shard) handleRefusal(c *call, source *link, hint uint32) {
 	}
 }
 
-// finish removes a call that has no current attempt, and sets its response.
-func (s *shard) finish(c *call, response *onelogv1.Response) {
+// finishCall removes a call that has no current attempt, and sets its response.
+func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	if c.previous == nil {
 		s.head = c.next
 	} else {
@@ -288,8 +288,8 @@ func (s *shard) finish(c *call, response *onelogv1.Response) {
 	}
 }
 
-// abandon finishes a call without a result. The caller delivers the response.
-func (s *shard) abandon(c *call, reason error) *call {
+// abandonCall finishes a call without a result. The caller delivers the response.
+func (s *shard) abandonCall(c *call, reason error) *call {
 	code := onelogv1.ErrorCode_ERROR_CODE_TIMEOUT
 	if errors.Is(reason, errClosed) {
 		code = onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE
@@ -306,7 +306,7 @@ func (s *shard) abandon(c *call, reason error) *call {
 		failure.Message += "; last error: " + s.leader.getFailure().Message
 	}
 	c.withdrawUnanswered()
-	s.finish(c, request.NewRefusal(0, failure))
+	s.finishCall(c, request.NewRefusal(0, failure))
 	return c
 }
 
@@ -315,7 +315,7 @@ func (s *shard) cancelCall(c *call) {
 	s.mutex.Lock()
 	wasFinished := c.isFinished
 	if !wasFinished {
-		s.abandon(c, c.ctx.Err())
+		s.abandonCall(c, c.ctx.Err())
 	}
 	s.mutex.Unlock()
 	if !wasFinished {

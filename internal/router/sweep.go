@@ -3,6 +3,8 @@ package router
 import (
 	"cmp"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 const (
@@ -23,10 +25,7 @@ func (r *Router) activateShard(s *shard) {
 	isFirst := len(r.activeShards) == 1
 	r.mutex.Unlock()
 	if isFirst {
-		select {
-		case r.activated <- struct{}{}:
-		default:
-		}
+		wakeup.Signal(r.activated)
 	}
 }
 
@@ -56,7 +55,7 @@ func (r *Router) runSweeps() {
 
 		now, remaining := r.getNow(), shards[:0]
 		for _, s := range shards {
-			ended, isActive := s.sweep(now)
+			ended, isActive := s.sweepShard(now)
 			deliverResponses(ended)
 			if isActive {
 				remaining = append(remaining, s)
@@ -66,12 +65,12 @@ func (r *Router) runSweeps() {
 	}
 }
 
-// sweep ends expired calls, dispatches waiting ones and probes for slow ones.
+// sweepShard ends expired calls, dispatches waiting ones and probes for slow ones.
 //
 // Visiting all calls would make an overloaded client slower still. The oldest
 // calls are the first to expire or be late, so a sweep starts there, and then
 // visits the next part of the list.
-func (s *shard) sweep(now time.Duration) (ended []*call, isActive bool) {
+func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.router.isClosed.Load() {
@@ -97,14 +96,14 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 		c, previousLink := next, next.link
 		next = c.next
 		if reason := c.getEndReason(now); reason != nil {
-			ended = append(ended, s.abandon(c, reason))
+			ended = append(ended, s.abandonCall(c, reason))
 			continue
 		}
 		if c.link != nil {
 			s.checkAttempt(c, now)
 		}
 		if c.link == nil {
-			s.dispatch(c, now)
+			s.dispatchCall(c, now)
 		}
 		if c.link == previousLink {
 			idleLimit--
@@ -123,7 +122,7 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 	switch isUsable := c.link.isUsable(); {
 	case isUsable && waited < slowCallDelay:
 	case c.acceptsFollower && (!isUsable || c.failureCount == 0):
-		c.withdraw()
+		c.withdrawAttempt()
 		c.failureCount++
 		s.router.retryCount.Add(1)
 	case !isUsable && c.withdrawUnsent():

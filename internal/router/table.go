@@ -70,7 +70,7 @@ func (r *Router) SetRouting(routing *onelogv1.Routing) {
 	r.table.Store(next)
 	for id, l := range previous.links {
 		if next.links[id] != l {
-			l.retire()
+			l.retireLink()
 		}
 	}
 }

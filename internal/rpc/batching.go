@@ -1,6 +1,10 @@
 package rpc
 
-import "time"
+import (
+	"time"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
+)
 
 // The batching policy of request streams, in both directions. A gRPC message
 // costs as much CPU as about 15 requests, so messages must be shared under load.
@@ -57,10 +61,7 @@ func (t *BatchTrigger) Update(queuedCount, pendingCount int) (mustFire bool) {
 
 // Fire wakes the sender now.
 func (t *BatchTrigger) Fire() {
-	select {
-	case t.Ready <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(t.Ready)
 }
 
 // Reset records that the sender has taken the queue.

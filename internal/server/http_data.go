@@ -95,7 +95,7 @@ func (s *Server) executeHTTP(r *http.Request, route *route, body []byte) (*onelo
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
-	return message, s.execute(ctx, security.GetPrincipal(r.TLS), message)
+	return message, s.executeRequest(ctx, security.GetPrincipal(r.TLS), message)
 }
 
 // readBody reads a body that fits the route and the budget. The caller must

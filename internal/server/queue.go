@@ -6,6 +6,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -119,10 +120,7 @@ func (q *responseQueue) takeResponses(spare []*onelogv1.Response) queuedResponse
 	q.queued = queuedResponses{responses: spare}
 	q.trigger.Reset()
 	if taken.size >= maxQueuedBytes {
-		select {
-		case q.emptied <- struct{}{}:
-		default:
-		}
+		wakeup.Signal(q.emptied)
 	}
 	return taken
 }
@@ -144,8 +142,8 @@ func (q *responseQueue) waitForCapacity(ctx context.Context) error {
 	}
 }
 
-// close discards the queued and all later responses.
-func (q *responseQueue) close() {
+// closeQueue discards the queued and all later responses.
+func (q *responseQueue) closeQueue() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.server.largeResponseBytes.Add(-q.queued.largeBytes)

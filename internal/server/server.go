@@ -134,8 +134,8 @@ type channelSink chan *onelogv1.Response
 
 func (s channelSink) Reply(response *onelogv1.Response) { s <- response }
 
-// execute serves one unary or HTTP request.
-func (s *Server) execute(ctx context.Context, principal *security.Principal, message *onelogv1.Request) *onelogv1.Response {
+// executeRequest serves one unary or HTTP request.
+func (s *Server) executeRequest(ctx context.Context, principal *security.Principal, message *onelogv1.Request) *onelogv1.Response {
 	view := s.loadView()
 	shard, failure := (&caller{Principal: principal}).admitRequest(view, message)
 	if failure != nil {

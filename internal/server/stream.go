@@ -36,7 +36,7 @@ func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	}
 	s.metrics.streamCount.Inc()
 	defer s.metrics.streamCount.Dec()
-	defer receiver.queue.close()
+	defer receiver.queue.closeQueue()
 	failures := make(chan error, 1)
 	s.group.Go(func() {
 		if err := receiver.receiveBatches(); !errors.Is(err, io.EOF) {

@@ -18,7 +18,7 @@ type kvService struct {
 }
 
 func (k kvService) Get(ctx context.Context, in *onelogv1.GetRequest) (*onelogv1.Response, error) {
-	return k.execute(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Get, Key: in.Key}}, Consistency: in.Consistency})
+	return k.executeRequest(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Get, Key: in.Key}}, Consistency: in.Consistency})
 }
 
 func (k kvService) Put(ctx context.Context, in *onelogv1.PutRequest) (*onelogv1.Response, error) {
@@ -43,21 +43,21 @@ func (k kvService) CompareAndSet(ctx context.Context, in *onelogv1.CompareAndSet
 	case *onelogv1.CompareAndSetRequest_ExpectedVersion:
 		operation.Condition, operation.ExpectedVersion = onelogv1.Condition_CONDITION_VERSION, expected.ExpectedVersion
 	default:
-		return k.refuse(request.NewInvalidError("a compare-and-set requires expected_value or expected_version"))
+		return k.refuseRequest(request.NewInvalidError("a compare-and-set requires expected_value or expected_version"))
 	}
-	return k.execute(ctx, newWrite(in, operation))
+	return k.executeRequest(ctx, newWrite(in, operation))
 }
 
 func (k kvService) Transact(ctx context.Context, in *onelogv1.TransactRequest) (*onelogv1.Response, error) {
 	message := newWrite(in, in.Operations...)
 	if failure := requireIdentity(message); failure != nil {
-		return k.refuse(failure)
+		return k.refuseRequest(failure)
 	}
-	return k.execute(ctx, message)
+	return k.executeRequest(ctx, message)
 }
 
 func (k kvService) Scan(ctx context.Context, in *onelogv1.ScanRequest) (*onelogv1.Response, error) {
-	return k.execute(ctx, &onelogv1.Request{Scan: in})
+	return k.executeRequest(ctx, &onelogv1.Request{Scan: in})
 }
 
 func (k kvService) GetRouting(_ context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
@@ -87,14 +87,14 @@ func newWrite(in identified, operations ...*onelogv1.Operation) *onelogv1.Reques
 // executeWrite serves a call whose request has no field for an expected value.
 func (k kvService) executeWrite(ctx context.Context, in identified, operation *onelogv1.Operation) (*onelogv1.Response, error) {
 	if operation.Condition == onelogv1.Condition_CONDITION_VALUE {
-		return k.refuse(request.NewInvalidError("CONDITION_VALUE requires CompareAndSet or Transact"))
+		return k.refuseRequest(request.NewInvalidError("CONDITION_VALUE requires CompareAndSet or Transact"))
 	}
-	return k.execute(ctx, newWrite(in, operation))
+	return k.executeRequest(ctx, newWrite(in, operation))
 }
 
-func (k kvService) execute(ctx context.Context, message *onelogv1.Request) (*onelogv1.Response, error) {
+func (k kvService) executeRequest(ctx context.Context, message *onelogv1.Request) (*onelogv1.Response, error) {
 	startTime := time.Now()
-	response := k.server.execute(ctx, getPrincipal(ctx), message)
+	response := k.server.executeRequest(ctx, getPrincipal(ctx), message)
 	k.server.metrics.unary.observeResponse(response, startTime)
 	if response.Error != nil {
 		return nil, newStatusError(response)
@@ -102,7 +102,7 @@ func (k kvService) execute(ctx context.Context, message *onelogv1.Request) (*one
 	return response, nil
 }
 
-func (k kvService) refuse(failure *onelogv1.Error) (*onelogv1.Response, error) {
+func (k kvService) refuseRequest(failure *onelogv1.Error) (*onelogv1.Response, error) {
 	response := request.NewRefusal(0, failure)
 	k.server.metrics.unary.countResponses(response)
 	return nil, newStatusError(response)

@@ -40,7 +40,7 @@ var faults = []fault{
 	{"isolation", (*injection).isolateTarget},
 	{"partition", (*injection).partitionHosts},
 	{"blocked links", (*injection).blockRandomLinks},
-	{"frame faults", (*injection).disturbFrames},
+	{"frame faults", (*injection).injectFrameFaults},
 	{"high latency", (*injection).raiseLatency},
 	{"connection resets", (*injection).resetConnections},
 	{"disk stall", (*injection).stallTargetDisk},
@@ -198,7 +198,7 @@ func (i *injection) blockRandomLinks() {
 	i.healNetworkLater()
 }
 
-func (i *injection) disturbFrames() {
+func (i *injection) injectFrameFaults() {
 	frameFaults := simnet.FrameFaults{
 		Port: peerPort, HandshakeWriteCount: 1, MaxDelay: pickOne(i.random, 10*time.Millisecond, 200*time.Millisecond, 2*time.Second),
 		DropProbability: pickOne(i.random, 0, 0.02, 0.3), DuplicateProbability: pickOne(i.random, 0, 0.2), ReorderProbability: pickOne(i.random, 0.02, 0.3),

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -50,7 +50,7 @@ func (m *monitor) startPolling() {
 	s := m.simulation
 	for _, machine := range s.nodes {
 		s.goroutines.Go(func() {
-			for cluster.Sleep(s.ctx, monitorInterval) == nil {
+			for clock.Sleep(s.ctx, monitorInterval) == nil {
 				_, _ = machine.getStatus()
 			}
 		})

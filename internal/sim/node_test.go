@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/daemon"
 	"github.com/dorellpay/onelog/internal/node"
@@ -213,7 +214,7 @@ func (n *simNode) handleExit(current *process, err error, isRequested bool) {
 		n.detachProcess(simdisk.ProcessCrash)
 	}
 	n.mutex.Unlock()
-	if !isRequested && cluster.Sleep(s.ctx, restartDelay) == nil {
+	if !isRequested && clock.Sleep(s.ctx, restartDelay) == nil {
 		n.startProcess()
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/sim/simdisk"
 )
@@ -103,7 +103,7 @@ func (s *simulation) runFaultSchedule(random *rand.Rand) {
 // writeExpiringRecords gives the engines expired records to reclaim. The
 // replica checksums cover them.
 func (s *simulation) writeExpiringRecords(ctx context.Context) {
-	for index := 0; cluster.Sleep(ctx, 200*time.Millisecond) == nil; index++ {
+	for index := 0; clock.Sleep(ctx, 200*time.Millisecond) == nil; index++ {
 		put := newPut(fmt.Appendf(nil, "token-%d", index), string(make([]byte, 2<<10)))
 		put.Operations[0].TtlMs = 1500
 		s.sendThroughClient(put, time.Second)

@@ -11,12 +11,12 @@ import (
 
 type chunkQueue []*nodev1.SnapshotChunk
 
-func (q *chunkQueue) push(chunk *nodev1.SnapshotChunk) error {
+func (q *chunkQueue) pushChunk(chunk *nodev1.SnapshotChunk) error {
 	*q = append(*q, chunk)
 	return nil
 }
 
-func (q *chunkQueue) pop() (*nodev1.SnapshotChunk, error) {
+func (q *chunkQueue) popChunk() (*nodev1.SnapshotChunk, error) {
 	if len(*q) == 0 {
 		return nil, io.EOF
 	}
@@ -28,14 +28,14 @@ func (q *chunkQueue) pop() (*nodev1.SnapshotChunk, error) {
 func TestRewrite_SealsEditedStateButNoDamagedChunk(t *testing.T) {
 	edit := func(state *nodev1.AppliedState) { state.LastVersion = 9 }
 	var input, output chunkQueue
-	require.NoError(t, WriteEmpty(&nodev1.AppliedState{Index: 3}, input.push))
-	require.NoError(t, Rewrite(t.Context(), input.pop, edit, output.push))
-	state, err := Read(t.Context(), output.pop, nil, nil)
+	require.NoError(t, WriteEmpty(&nodev1.AppliedState{Index: 3}, input.pushChunk))
+	require.NoError(t, Rewrite(t.Context(), input.popChunk, edit, output.pushChunk))
+	state, err := Read(t.Context(), output.popChunk, nil, nil)
 	require.NoError(t, err)
 	require.True(t, state.EqualVT(&nodev1.AppliedState{Index: 3, LastVersion: 9}), "%v", state)
 
-	require.NoError(t, WriteEmpty(&nodev1.AppliedState{Index: 3}, input.push))
+	require.NoError(t, WriteEmpty(&nodev1.AppliedState{Index: 3}, input.pushChunk))
 	input[1].Records = []byte{1, 'k', 1, 'v'}
-	require.ErrorIs(t, Rewrite(t.Context(), input.pop, edit, output.push), ErrDamaged)
+	require.ErrorIs(t, Rewrite(t.Context(), input.popChunk, edit, output.pushChunk), ErrDamaged)
 	require.Len(t, output, 1)
 }

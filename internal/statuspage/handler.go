@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/node"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -110,7 +111,7 @@ func (h *handler) loadView(ctx context.Context) (*view, error) {
 	earlier := h.lastSample
 	if time.Since(earlier.startTime) > maxSampleInterval {
 		earlier = takeSample()
-		if err := cluster.Sleep(ctx, minSampleInterval-time.Since(earlier.startTime)); err != nil {
+		if err := clock.Sleep(ctx, minSampleInterval-time.Since(earlier.startTime)); err != nil {
 			return nil, err
 		}
 	}

@@ -133,7 +133,7 @@ func TestClient_HasNoErrorsAndAppliesOnceThroughRestartsAndPauses(t *testing.T) 
 		require.NoError(t, fault.inject(fault.nodeID))
 		for index := range counts {
 			target := counts[index].Load() + 2
-			waitUntil(t, "progress without the node", func() bool { return counts[index].Load() >= target || context.Cause(ctx) != nil })
+			devtest.WaitUntil(t, "progress without the node", func() bool { return counts[index].Load() >= target || context.Cause(ctx) != nil })
 		}
 		require.NoError(t, fault.undo(fault.nodeID))
 		devtest.WaitReady(t, cluster)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 )
 
 const identityHeader = "Idempotency-Key"
@@ -32,7 +33,7 @@ func TestHTTP(t *testing.T) {
 					reply := newHTTPNode(node).requireStatus(t, 200, "GET", path+query, "")
 					require.Equal(t, []string{value, etag}, []string{reply.body, reply.header.Get("ETag")})
 				}
-				waitUntil(t, "stale read", func() bool {
+				devtest.WaitUntil(t, "stale read", func() bool {
 					reply, err := newHTTPNode(node).trySend(t.Context(), "GET", path+"?consistency=stale", nil)
 					require.NoError(t, err)
 					require.Contains(t, []int{200, 404}, reply.status, reply.body)
@@ -90,7 +91,7 @@ func TestHTTP(t *testing.T) {
 		n.requireStatus(t, 200, "PUT", "/v1/kv/long?ttl=1h", "a")
 		require.NotEmpty(t, n.requireStatus(t, 200, "GET", "/v1/kv/long", "").header.Get("Expires-At"))
 		n.requireStatus(t, 200, "PUT", "/v1/kv/short?ttl=1us", "a")
-		waitUntil(t, "expiry", func() bool {
+		devtest.WaitUntil(t, "expiry", func() bool {
 			reply, err := n.trySend(t.Context(), "GET", "/v1/kv/short", nil)
 			return err == nil && reply.status == http.StatusNotFound
 		})

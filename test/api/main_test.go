@@ -40,13 +40,6 @@ func newClient(t *testing.T, config client.Config) *client.Client {
 	return created
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timeout: %s", description)
-	}
-}
-
 // httpNode sends requests to one node's HTTP port.
 type httpNode struct {
 	client  *http.Client

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -103,7 +104,7 @@ func TestSecurity(t *testing.T) {
 	c := secureCluster{certificateDirectory: createCertificates(t)}
 	for range 3 {
 		s := newServerProcess(t)
-		s.start(t, c.newCommandLine("node"), s.getArguments())
+		s.startProcess(t, c.newCommandLine("node"), s.getArguments())
 		c.servers, c.endpoints = append(c.servers, s), append(c.endpoints, s.clientAddress)
 	}
 	endpoints := "--endpoints=" + strings.Join(c.endpoints, ",")
@@ -245,7 +246,7 @@ func (c secureCluster) testReload(t *testing.T) {
 	original, _ := performHandshake(t, s.httpAddress, previous)
 	commandLine{}.requireStatus(t, 0, "cert", "node", "node", "--host", "127.0.0.1", "--renew", "--dir", string(c.certificateDirectory))
 	for _, address := range []string{s.clientAddress, s.httpAddress, s.peerAddress} {
-		waitUntil(t, "renewed certificate", func() bool {
+		devtest.WaitUntil(t, "renewed certificate", func() bool {
 			current, _ := performHandshake(t, address, previous)
 			return !current.Equal(original)
 		})
@@ -262,7 +263,7 @@ func (c secureCluster) testReload(t *testing.T) {
 	replaceFile(files.Certificate, next.getFiles("node").Certificate)
 	replaceFile(files.Key, next.getFiles("node").Key)
 	for _, s := range c.servers {
-		waitUntil(t, "new CA", func() bool {
+		devtest.WaitUntil(t, "new CA", func() bool {
 			_, err := s.newHTTPS(next.loadConfig(t, "admin")).trySend(t.Context(), "GET", "/healthz", nil)
 			return err == nil
 		})

@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 )
 
 // findFreeAddresses returns loopback addresses below the ephemeral port range,
@@ -53,7 +55,7 @@ func (s *serverProcess) getArguments(overrides ...string) []string {
 	}, overrides)
 }
 
-func (s *serverProcess) start(t *testing.T, c commandLine, arguments []string) {
+func (s *serverProcess) startProcess(t *testing.T, c commandLine, arguments []string) {
 	logFile, err := os.Create(s.logPath)
 	require.NoError(t, err)
 	defer logFile.Close()
@@ -84,13 +86,13 @@ func (s *serverProcess) readLog(t *testing.T) string {
 
 func (s *serverProcess) waitForLog(t *testing.T, text string) {
 	t.Helper()
-	waitUntil(t, "log message "+text, func() bool { return strings.Contains(s.readLog(t), text) })
+	devtest.WaitUntil(t, "log message "+text, func() bool { return strings.Contains(s.readLog(t), text) })
 }
 
 func TestServer_WaitsForInitAndGuardsItsDataDirectory(t *testing.T) {
 	var c commandLine
 	s, other := newServerProcess(t), newServerProcess(t)
-	s.start(t, c, s.getArguments("--cluster-name", "first"))
+	s.startProcess(t, c, s.getArguments("--cluster-name", "first"))
 	n := httpNode{http.DefaultClient, "http://" + s.httpAddress}
 	n.requireStatus(t, 200, "GET", "/healthz", "")
 	n.requireStatus(t, 503, "GET", "/readyz", "")
@@ -134,7 +136,7 @@ func TestServer_RunsFromDeployedConfigurationFile(t *testing.T) {
 	// The environment and the flags replace the paths and addresses of a real host.
 	c := certificates.newCommandLine("node")
 	c.environment = append(c.environment, "ONELOG_CONFIG=../../deploy/onelog.yaml", "ONELOG_ADVERTISE_HOST=localhost", "ONELOG_DATA_DIR=/dev/null/overridden")
-	s.start(t, c, s.getArguments())
+	s.startProcess(t, c, s.getArguments())
 	require.Contains(t, s.readLog(t), "client_address=localhost:")
 	certificates.newCommandLine("admin").requireStatus(t, 0, "init", "--shards", "1", "--replicas", "1", s.clientAddress)
 	s.waitForLog(t, "cluster_name=production")

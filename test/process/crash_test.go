@@ -83,7 +83,7 @@ func TestKill_OfTwoNodesAndThenAllKeepsSumsAndFirstResults(t *testing.T) {
 	waitForProgress := func() {
 		for index := range writers {
 			target := writers[index].doneCount.Load() + 2
-			c.waitUntil("progress of every writer", func() bool { return writers[index].doneCount.Load() >= target || loadContext.Err() != nil })
+			devtest.WaitUntil(c.t, "progress of every writer", func() bool { return writers[index].doneCount.Load() >= target || loadContext.Err() != nil })
 		}
 		require.NoError(t, context.Cause(loadContext))
 	}

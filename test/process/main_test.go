@@ -56,17 +56,10 @@ func (c *testCluster) applyToNodes(action func(nodeID uint32) error, nodeIDs ...
 	}
 }
 
-func (c *testCluster) waitUntil(description string, condition func() bool) {
-	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
-		require.True(c.t, time.Now().Before(deadline), "timeout: %s", description)
-	}
-}
-
 // waitForStatus returns the node's first status that satisfies condition.
 func (c *testCluster) waitForStatus(nodeID uint32, condition func(*nodev1.NodeStatus) bool) (status *nodev1.NodeStatus) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprint("the expected status of node ", nodeID), func() bool {
+	devtest.WaitUntil(c.t, fmt.Sprint("the expected status of node ", nodeID), func() bool {
 		var err error
 		status, err = c.GetNodeStatus(c.t.Context(), nodeID)
 		return err == nil && condition(status)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/chaos"
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -34,7 +35,7 @@ func TestRestartedReplica_ServesNoReadBeforeCatchingUp(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.putValue(testedKey, "old")
-	c.waitUntil("the old value on node 1", func() bool {
+	devtest.WaitUntil(c.t, "the old value on node 1", func() bool {
 		results := c.sendToNode(1, waitTimeout, newGet(testedKey, stale))[0].Results
 		return len(results) == 1 && string(results[0].Value) == "old"
 	})
@@ -92,7 +93,7 @@ func TestTwoOfFiveReplicas_AnswerNeitherWritesNorLinearizableReads(t *testing.T)
 				}
 			}
 			for _, nodeID := range minorityIDs {
-				c.waitUntil("a definite refusal", func() bool {
+				devtest.WaitUntil(c.t, "a definite refusal", func() bool {
 					return c.sendToNode(nodeID, time.Second, newGet(testedKey, linearizable))[0].Outcome == request.NotApplied
 				})
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -65,11 +66,11 @@ func TestEngine_WritesNoWALFileAndNoUnflushedValue(t *testing.T) {
 	// A WAL would hold the value of a write that is applied and not yet flushed.
 	// A flush may cover the write by chance, so the loop continues until none did.
 	var value []byte
-	c.waitUntil("a write that is not flushed", func() bool {
+	devtest.WaitUntil(c.t, "a write that is not flushed", func() bool {
 		value = []byte(rand.Text())
 		_, err := c.NewClient().Put(t.Context(), "key", value)
 		require.NoError(t, err)
-		c.waitUntil("the write on node 1", func() bool {
+		devtest.WaitUntil(c.t, "the write on node 1", func() bool {
 			response := c.sendToNode(1, waitTimeout, newGet("key", stale))[0]
 			return len(response.Results) == 1 && bytes.Equal(response.Results[0].Value, value)
 		})

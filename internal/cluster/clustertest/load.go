@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 )
 
 const (
@@ -64,7 +64,7 @@ func (l *Load) runWriter(ctx context.Context, writer int) error {
 		if expected := l.counts[index].Add(1); record.Counter != expected {
 			return fmt.Errorf("counter %d is %d, expected %d", index, record.Counter, expected)
 		}
-		if err := cluster.Sleep(ctx, 2*time.Millisecond); err != nil {
+		if err := clock.Sleep(ctx, 2*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -61,7 +61,7 @@ func newLayout(topology *nodev1.Topology) *layout {
 		}
 		l.shards[shard], l.hasLeader[shard] = members, len(members) > 0
 		if shard > 0 {
-			l.count(members, 1)
+			l.countMembers(members, 1)
 		}
 	}
 	return l
@@ -75,8 +75,8 @@ func (l *layout) getFloor(node int) int       { return int(l.quota[node] + epsil
 func (l *layout) getCeiling(node int) int     { return int(math.Ceil(l.quota[node] - epsilon)) }
 func (l *layout) getSurplus(node int) float64 { return float64(l.load[node]) - l.quota[node] }
 
-// count adds delta to the loads and pair counts of one shard's members.
-func (l *layout) count(members []int, delta int) {
+// countMembers adds delta to the loads and pair counts of one shard's members.
+func (l *layout) countMembers(members []int, delta int) {
 	for _, a := range members {
 		l.load[a] += delta
 		for _, b := range members {
@@ -95,8 +95,8 @@ func (l *layout) setMembers(shard int, members []int) {
 		}
 	}
 	if l.shards[shard] = members; shard > 0 {
-		l.count(previous, -1)
-		l.count(members, 1)
+		l.countMembers(previous, -1)
+		l.countMembers(members, 1)
 	}
 }
 
@@ -109,9 +109,9 @@ func (l *layout) canAdd(members []int, node, zoneLimit int) bool {
 	return zoneLimit > 0 && !slices.Contains(members, node)
 }
 
-// extend appends accepted active nodes to members, up to size. It prefers nodes
+// extendMembers appends accepted active nodes to members, up to size. It prefers nodes
 // below their quota, then existing peers of the members, then low loads.
-func (l *layout) extend(members []int, size, zoneLimit int, accept func(node int) bool) []int {
+func (l *layout) extendMembers(members []int, size, zoneLimit int, accept func(node int) bool) []int {
 	for len(members) < size {
 		best, bestCost, bestSurplus := -1, 0, 0.0
 		for node := range l.nodes {
@@ -139,8 +139,8 @@ func (l *layout) extend(members []int, size, zoneLimit int, accept func(node int
 	return members
 }
 
-// retain appends as many candidates as fit to members, least loaded first.
-func (l *layout) retain(members, candidates []int, size, zoneLimit int) []int {
+// retainMembers appends as many candidates as fit to members, least loaded first.
+func (l *layout) retainMembers(members, candidates []int, size, zoneLimit int) []int {
 	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(l.getSurplus(a), l.getSurplus(b)) })
 	for _, node := range candidates {
 		if len(members) < size && l.canAdd(members, node, zoneLimit) {
@@ -153,11 +153,11 @@ func (l *layout) retain(members, candidates []int, size, zoneLimit int) []int {
 // repairShard replaces the members that are not active or exceed zoneLimit.
 func (l *layout) repairShard(shard, size, zoneLimit int) {
 	previous := l.shards[shard]
-	members := l.retain(nil, slices.DeleteFunc(slices.Clone(previous), func(node int) bool { return !l.isActive(node) }), size, zoneLimit)
+	members := l.retainMembers(nil, slices.DeleteFunc(slices.Clone(previous), func(node int) bool { return !l.isActive(node) }), size, zoneLimit)
 	if len(members) == size && len(previous) == size {
 		return
 	}
-	members = l.extend(members, size, zoneLimit, func(int) bool { return true })
+	members = l.extendMembers(members, size, zoneLimit, func(int) bool { return true })
 	// Without enough active nodes, a shard prefers a draining node to a dead one,
 	// but no drain waits for replicas beyond the replica count.
 	keep := func(state nodev1.NodeDescriptor_State, limit int) {
@@ -205,8 +205,8 @@ func (l *layout) balanceReplicas() {
 				}
 			}
 			keptCount := len(members)
-			if members = l.extend(members, l.replicaCount, l.zoneLimit, isReceiver); len(members) > keptCount {
-				l.setMembers(shard, l.retain(members, donors, l.replicaCount, l.zoneLimit))
+			if members = l.extendMembers(members, l.replicaCount, l.zoneLimit, isReceiver); len(members) > keptCount {
+				l.setMembers(shard, l.retainMembers(members, donors, l.replicaCount, l.zoneLimit))
 			}
 		}
 	}
@@ -261,8 +261,8 @@ func (l *layout) shiftReplica(source int, order []int) bool {
 	return false
 }
 
-// finish places the metadata group, picks leaders and returns the placements.
-func (l *layout) finish() []*nodev1.Placement {
+// finishPlacements places the metadata group, picks leaders and returns the placements.
+func (l *layout) finishPlacements() []*nodev1.Placement {
 	l.repairShard(0, MetadataReplicaCount, computeShares(l.active, MetadataReplicaCount).zoneLimit)
 	l.balanceLeaders()
 	placements := make([]*nodev1.Placement, len(l.shards))

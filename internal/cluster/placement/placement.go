@@ -79,7 +79,7 @@ func Create(nodes []*nodev1.NodeDescriptor, options Options) ([]*nodev1.Placemen
 	if groupingCount > 1 {
 		layout.balanceReplicas() // Rounding errors of the groupings add up.
 	}
-	return layout.finish(), nil
+	return layout.finishPlacements(), nil
 }
 
 // placeGrouping splits the nodes, which are sorted by zone, into as many
@@ -105,7 +105,7 @@ func placeGrouping(nodes []*nodev1.NodeDescriptor, ideal shares, shardCount, rep
 		nodeCount := 0
 		for _, group := range groups {
 			nodeCount += len(group)
-			byZone, _ := distribute(countByZone(group), ideal.zoneLimit, replicaCount)
+			byZone, _ := distributeReplicas(countByZone(group), ideal.zoneLimit, replicaCount)
 			shards = append(shards, placeGroup(group, byZone, shardCount*nodeCount/len(nodes)-len(shards))...)
 		}
 		return shards
@@ -139,5 +139,5 @@ func Rebalance(topology *nodev1.Topology) []*nodev1.Placement {
 	layout := newLayout(topology)
 	layout.repairShards()
 	layout.balanceReplicas()
-	return layout.finish()
+	return layout.finishPlacements()
 }

@@ -38,15 +38,15 @@ func computeShares(nodes []*nodev1.NodeDescriptor, replicaCount int) shares {
 		if capacity < replicaCount {
 			continue
 		}
-		byZone, highest := distribute(sizes, limit, replicaCount)
+		byZone, highest := distributeReplicas(sizes, limit, replicaCount)
 		if limit == safeLimit || highest*float64(len(nodes)) <= maxShareRatio*float64(replicaCount)+epsilon {
 			return shares{zoneLimit: limit, byZone: byZone}
 		}
 	}
 }
 
-// distribute gives all nodes equal shares, except that no zone exceeds limit.
-func distribute(sizes map[string]int, limit, replicaCount int) (byZone map[string]float64, highest float64) {
+// distributeReplicas gives all nodes equal shares, except that no zone exceeds limit.
+func distributeReplicas(sizes map[string]int, limit, replicaCount int) (byZone map[string]float64, highest float64) {
 	zones := slices.SortedFunc(maps.Keys(sizes), func(a, b string) int { return sizes[b] - sizes[a] })
 	nodeCount := 0
 	for _, size := range sizes {

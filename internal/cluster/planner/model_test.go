@@ -347,8 +347,8 @@ func (m *model) findDifference() string {
 	return ""
 }
 
-// converge returns the number of rounds until the cluster matches its plan.
-func (m *model) converge(planner *Planner, maxRoundCount int) int {
+// runUntilConverged returns the number of rounds until the cluster matches its plan.
+func (m *model) runUntilConverged(planner *Planner, maxRoundCount int) int {
 	for count := 1; count <= maxRoundCount; count++ {
 		if m.runRound(planner, 200); m.findDifference() == "" {
 			return count
@@ -361,6 +361,6 @@ func (m *model) converge(planner *Planner, maxRoundCount int) int {
 // startPlanner returns a planner that has seen the settled cluster.
 func (m *model) startPlanner() *Planner {
 	planner := New(m.plan, modelReplacementDelay)
-	m.converge(planner, 1)
+	m.runUntilConverged(planner, 1)
 	return planner
 }

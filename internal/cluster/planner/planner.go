@@ -130,7 +130,7 @@ func (p *Planner) Update(plan *adminv1.Plan, polls []Poll, now time.Time) {
 	p.Discard(polls)
 	for _, poll := range polls {
 		if node := p.nodes[poll.Node.Id]; node != nil && poll.Node.ClientAddress == node.descriptor.ClientAddress {
-			hasChanged = p.observe(node, poll, now) || hasChanged
+			hasChanged = p.observePoll(node, poll, now) || hasChanged
 		}
 	}
 	if hasChanged {
@@ -158,8 +158,8 @@ func (p *Planner) setPlan(plan *adminv1.Plan) {
 	p.plan, p.nodes = plan, nodes
 }
 
-// observe records a poll, and reports whether the shards need a new evaluation.
-func (p *Planner) observe(node *nodeState, poll Poll, now time.Time) bool {
+// observePoll records a poll, and reports whether the shards need a new evaluation.
+func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	previous := node.status
 	node.status, node.isCurrent = poll.Status, poll.Node.StoreId == node.descriptor.StoreId
 	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {

@@ -33,7 +33,7 @@ func TestPlanner_RebuildsWipedNodeWithoutWaitingForPolls(t *testing.T) {
 	planner := m.startPlanner()
 	replicaCount := len(m.nodes[1].replicas)
 	m.wipeNode(1)
-	require.LessOrEqual(t, m.converge(planner, 10), 3)
+	require.LessOrEqual(t, m.runUntilConverged(planner, 10), 3)
 	require.Equal(t, replicaCount, m.actionCounts[AddLearner])
 	require.Equal(t, 1, m.actionCounts[Join])
 }
@@ -60,7 +60,7 @@ func TestPlanner_ErasesDamagedStoreOnlyAfterEveryRemoval(t *testing.T) {
 	}
 	require.Zero(t, m.actionCounts[EraseStore])
 	m.nodes[shard[1]].isDown, m.nodes[shard[2]].isDown = false, false
-	m.converge(planner, 10)
+	m.runUntilConverged(planner, 10)
 	require.Equal(t, 1, m.actionCounts[EraseStore])
 }
 
@@ -109,7 +109,7 @@ func TestPlanner_KeepsDamagedStoreWhileOnlyStaleStatusExcludesIt(t *testing.T) {
 				m.finishPolls(planner, polls)
 				require.Empty(t, planner.StartActions())
 			}
-			m.converge(planner, 5)
+			m.runUntilConverged(planner, 5)
 			require.Equal(t, 1, m.actionCounts[EraseStore])
 		})
 	}
@@ -123,9 +123,9 @@ func TestPlanner_ReplacesDeadNodeAfterDelayAndUsesItAgain(t *testing.T) {
 		m.runRound(planner, 20)
 	}
 	require.Empty(t, m.actionCounts)
-	m.converge(planner, 5)
+	m.runUntilConverged(planner, 5)
 	m.nodes[1].isDown = false
-	m.converge(planner, 10)
+	m.runUntilConverged(planner, 10)
 	require.Len(t, slices.DeleteFunc(slices.Clone(m.shards[1:]), func(shard modelShard) bool { return FindMember(shard.membership, 1) == nil }), 20)
 }
 
@@ -161,7 +161,7 @@ func TestPlanner_CompletesInterruptedInit(t *testing.T) {
 		m := newModel(t, 5, 10, 5)
 		m.plan.Topology.Version = version
 		m.nodes[5] = &modelNode{descriptor: m.nodes[5].descriptor, replicas: make(map[uint32]*modelReplica)}
-		m.converge(New(m.plan, modelReplacementDelay), 10)
+		m.runUntilConverged(New(m.plan, modelReplacementDelay), 10)
 		// A node that joins a later topology has no replicas, and receives snapshots.
 		require.Equal(t, int(version-BootstrapVersion)*len(m.shards), m.actionCounts[AddLearner])
 	}
@@ -271,7 +271,7 @@ func TestPlanner_IsSafeAndConvergesWithOverlappingControllers(t *testing.T) {
 			execute(c, len(c.actions), false)
 			m.finishPolls(c.planner, c.polls)
 		}
-		m.converge(controllers[0].planner, 2*fullPollRounds)
+		m.runUntilConverged(controllers[0].planner, 2*fullPollRounds)
 	})
 }
 
@@ -288,7 +288,7 @@ func TestPlanner_RepairsTenfoldFleetWithinValueLimit(t *testing.T) {
 	for id := range uint32(10) {
 		m.wipeNode(1 + 41*id)
 	}
-	roundCount := m.converge(planner, 5)
+	roundCount := m.runUntilConverged(planner, 5)
 	t.Logf("10 wiped nodes: %d rounds, %v", roundCount, m.actionCounts)
 
 	// The largest plan moves a replica of every shard.
@@ -303,7 +303,7 @@ func TestPlanner_RepairsTenfoldFleetWithinValueLimit(t *testing.T) {
 	require.Len(t, m.plan.Targets, 15001)
 	require.Less(t, m.plan.SizeVT(), request.MaxValueSize)
 	clear(m.actionCounts)
-	roundCount = m.converge(planner, 30)
+	roundCount = m.runUntilConverged(planner, 30)
 	t.Logf("90 drained nodes: %d rounds, %v", roundCount, m.actionCounts)
 }
 

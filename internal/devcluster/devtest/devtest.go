@@ -25,6 +25,8 @@ import (
 const (
 	defaultShardCount = 8
 	readyTimeout      = 2 * time.Minute
+	conditionTimeout  = time.Minute
+	pollInterval      = 10 * time.Millisecond
 	logTailBytes      = 8 << 10
 )
 
@@ -115,6 +117,14 @@ func WaitReady(t testing.TB, cluster *devcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
 	defer cancel()
 	require.NoError(t, cluster.WaitReady(ctx))
+}
+
+// WaitUntil polls condition on the calling goroutine, and fails the test after conditionTimeout.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(pollInterval) {
+		require.True(t, time.Now().Before(deadline), "timeout: %s", description)
+	}
 }
 
 func printLogsOnFailure(t testing.TB, dataDirectory string) {

@@ -128,7 +128,7 @@ func (d *Disk) Crash(mode CrashMode) {
 		survives := d.drawSurvivalPattern(len(d.unsynced))
 		for index, update := range d.unsynced {
 			if survives(index) {
-				update.persist()
+				update.persistChanges()
 			}
 		}
 	}

@@ -45,8 +45,8 @@ type entryUpdate struct {
 	changes  []entryChange
 }
 
-// persist makes each change durable, unless a later change of its entry is.
-func (u entryUpdate) persist() {
+// persistChanges makes each change durable, unless a later change of its entry is.
+func (u entryUpdate) persistChanges() {
 	for _, change := range u.changes {
 		if change.directory.durableEntries[change.name].sequence <= u.sequence {
 			change.directory.durableEntries[change.name] = durableEntry{change.target, u.sequence}

@@ -90,7 +90,7 @@ func (d *Disk) syncDirectory(directory *inode) {
 	d.unsynced = slices.DeleteFunc(d.unsynced, func(update entryUpdate) bool {
 		isAffected := slices.ContainsFunc(update.changes, func(change entryChange) bool { return change.directory == directory })
 		if isAffected {
-			update.persist()
+			update.persistChanges()
 		}
 		return isAffected
 	})

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 // windowSize is the number of unread bytes at which Write blocks.
@@ -57,7 +59,7 @@ func (p *pipe) insertSegment(data []byte, arrivalTime time.Time) {
 	p.segments = slices.Insert(p.segments, index, segment{data, arrivalTime})
 	p.queuedBytes += len(data)
 	if index == 0 {
-		signalEvent(p.readable)
+		wakeup.Signal(p.readable)
 	}
 }
 
@@ -117,7 +119,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		case hasExpired(p.segments[0].arrivalTime):
 			p.unread, p.segments = p.segments[0].data, p.segments[1:]
 			p.queuedBytes -= len(p.unread)
-			signalEvent(p.writable)
+			wakeup.Signal(p.writable)
 			continue
 		case wakeTime.IsZero() || p.segments[0].arrivalTime.Before(wakeTime):
 			wakeTime = p.segments[0].arrivalTime
@@ -154,15 +156,15 @@ func (c *connection) updateState(update func()) error {
 	c.process.fabric.mutex.Lock()
 	defer c.process.fabric.mutex.Unlock()
 	update()
-	signalEvent(c.input.readable)
-	signalEvent(c.output.writable)
+	wakeup.Signal(c.input.readable)
+	wakeup.Signal(c.output.writable)
 	return nil
 }
 
 func (c *connection) closeLocked() {
 	c.input.isReceiverClosed, c.output.isSenderClosed = true, true
-	signalEvent(c.input.writable)
-	signalEvent(c.output.readable)
+	wakeup.Signal(c.input.writable)
+	wakeup.Signal(c.output.readable)
 	c.process.fabric.removeConnection(c)
 }
 

@@ -63,8 +63,8 @@ func New(seed uint64) *Fabric {
 	}
 }
 
-// reconfigure runs change under the mutex and wakes every blocked call.
-func (f *Fabric) reconfigure(change func()) {
+// reconfigureLinks runs change under the mutex and wakes every blocked call.
+func (f *Fabric) reconfigureLinks(change func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	change()
@@ -74,18 +74,18 @@ func (f *Fabric) reconfigure(change func()) {
 
 // SetLatency sets the range of the one-way latency of later Writes.
 func (f *Fabric) SetLatency(minLatency, maxLatency time.Duration) {
-	f.reconfigure(func() { f.minLatency, f.maxLatency = minLatency, maxLatency })
+	f.reconfigureLinks(func() { f.minLatency, f.maxLatency = minLatency, maxLatency })
 }
 
 // SetFrameFaults replaces the frame faults. The zero value disables them.
 func (f *Fabric) SetFrameFaults(faults FrameFaults) {
-	f.reconfigure(func() { f.frameFaults = faults })
+	f.reconfigureLinks(func() { f.frameFaults = faults })
 }
 
 // Block silently stops all traffic from the source hosts to the other
 // destination hosts, in that direction only.
 func (f *Fabric) Block(sources, destinations []string) {
-	f.reconfigure(func() {
+	f.reconfigureLinks(func() {
 		for _, source := range sources {
 			for _, destination := range destinations {
 				f.blockedLinks[link{source, destination}] = source != destination
@@ -102,13 +102,13 @@ func (f *Fabric) Partition(left, right []string) {
 
 // Heal undoes every Block and Partition.
 func (f *Fabric) Heal() {
-	f.reconfigure(func() { clear(f.blockedLinks) })
+	f.reconfigureLinks(func() { clear(f.blockedLinks) })
 }
 
 // ResetConnections aborts every connection of host, and discards the data in
 // transit. A port other than "" selects the connections to that listening port.
 func (f *Fabric) ResetConnections(host, port string) {
-	f.reconfigure(func() {
+	f.reconfigureLinks(func() {
 		for _, end := range f.connections {
 			if end.process.host == host && (port == "" || end.port == port) {
 				end.input.isReset, end.output.isReset = true, true
@@ -148,12 +148,5 @@ func (f *Fabric) waitForEvent(event <-chan struct{}, wakeTime time.Time) {
 	case <-changed:
 	case <-event:
 	case <-timeout:
-	}
-}
-
-func signalEvent(event chan<- struct{}) {
-	select {
-	case event <- struct{}{}:
-	default:
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 // Process is the network.Network of one process lifetime on one host.
@@ -22,9 +24,9 @@ type Process struct {
 // host that lost power now learn that their connections are gone.
 func (f *Fabric) Start(host string) *Process {
 	process := &Process{fabric: f, host: host, listeners: map[string]*listener{}}
-	f.reconfigure(func() {
+	f.reconfigureLinks(func() {
 		if previous := f.processes[host]; previous != nil {
-			previous.terminate()
+			previous.terminateProcess()
 			previous.isPoweredOff = false
 		}
 		f.processes[host] = process
@@ -34,18 +36,18 @@ func (f *Fabric) Start(host string) *Process {
 
 // Kill ends the process as SIGKILL does: its connections close, and the host
 // refuses new ones. All its later calls fail.
-func (p *Process) Kill() { p.fabric.reconfigure(p.terminate) }
+func (p *Process) Kill() { p.fabric.reconfigureLinks(p.terminateProcess) }
 
 // PowerOff is Kill, except that the host is silent until the next Start, and
 // that the data which its peers have not read is lost.
 func (p *Process) PowerOff() {
-	p.fabric.reconfigure(func() {
+	p.fabric.reconfigureLinks(func() {
 		for _, end := range p.fabric.connections {
 			if end.process == p {
 				end.output.segments = nil
 			}
 		}
-		p.terminate()
+		p.terminateProcess()
 		p.isPoweredOff = true
 	})
 }
@@ -53,10 +55,10 @@ func (p *Process) PowerOff() {
 // SetPaused stops or resumes all delivery to and from the process. The host
 // continues to accept connections, as it does for a process under SIGSTOP.
 func (p *Process) SetPaused(isPaused bool) {
-	p.fabric.reconfigure(func() { p.isPaused = isPaused })
+	p.fabric.reconfigureLinks(func() { p.isPaused = isPaused })
 }
 
-func (p *Process) terminate() {
+func (p *Process) terminateProcess() {
 	p.isDead, p.isPaused = true, false
 	clear(p.listeners)
 	for _, end := range slices.Clone(p.fabric.connections) {
@@ -115,7 +117,7 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 			accepted := &connection{process: remote, port: port, input: forward, output: backward}
 			f.connections = append(f.connections, local, accepted)
 			remote.listeners[port].backlog = append(remote.listeners[port].backlog, accepted)
-			signalEvent(remote.listeners[port].acceptable)
+			wakeup.Signal(remote.listeners[port].acceptable)
 			return local, nil
 		}
 	}
@@ -146,7 +148,7 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 func (l *listener) Close() error {
-	l.process.fabric.reconfigure(func() {
+	l.process.fabric.reconfigureLinks(func() {
 		if l.isOpen() {
 			delete(l.process.listeners, l.port)
 		}

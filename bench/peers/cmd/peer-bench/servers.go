@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/bench"
-	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/devcluster"
 )
 
@@ -83,13 +83,8 @@ func (s *servers) removeAll() {
 func retryUntilStarted(ctx context.Context, attempt func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if cluster.Sleep(ctx, 100*time.Millisecond) != nil {
-			return errors.Join(context.Cause(ctx), err)
-		}
+	if err := clock.WaitUntil(ctx, 100*time.Millisecond, attempt); err != nil {
+		return errors.Join(context.Cause(ctx), err)
 	}
+	return nil
 }

@@ -3,6 +3,8 @@ package protocol
 import (
 	"io"
 	"sync"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 // readBufferSize holds the largest message twice.
@@ -55,9 +57,6 @@ func (w *Writer) AppendMessages(encode func(batch []byte) []byte) {
 	w.pending = encode(w.pending)
 	w.mutex.Unlock()
 	if wasEmpty {
-		select {
-		case w.wake <- struct{}{}:
-		default:
-		}
+		wakeup.Signal(w.wake)
 	}
 }
