@@ -67,15 +67,18 @@ func lookUpModel(t *testing.T, engine *Engine, models []shardModel, isLikely boo
 	return nil
 }
 
-// readDamagedDisk reads the first shard by lookups and by a scan.
-func readDamagedDisk(t *testing.T, device *simdisk.Disk, models []shardModel, isLikely bool) (model shardModel, _ error) {
+// readDamagedDisk reads the first shard by a scan, and before it by lookups unless isScanOnly.
+func readDamagedDisk(t *testing.T, device *simdisk.Disk, models []shardModel, isLikely, isScanOnly bool) (model shardModel, _ error) {
 	log := &callbackLog{}
 	engine, err := openExisting(device, log)
 	if err != nil {
 		return model, err
 	}
 	defer engine.Close()
-	if err = lookUpModel(t, engine, models, isLikely); err == nil {
+	if !isScanOnly {
+		err = lookUpModel(t, engine, models, isLikely)
+	}
+	if err == nil {
 		model, err = readModel(engine, testSpans[0])
 	}
 	if err != nil {
@@ -94,18 +97,22 @@ func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 		for _, file := range original.ListFiles() {
 			detectedCount := 0
 			for offset := int64(0); offset < file.Size; offset += 1 + random.Int64N(1+file.Size/200) {
-				device := original.Clone()
-				require.NoError(t, device.FlipBit(file.Path, offset*8+random.Int64N(8)))
-				model, err := readDamagedDisk(t, device, models, random.IntN(2) == 0)
-				switch {
-				case err != nil:
-					require.ErrorIs(t, err, disk.ErrCorrupt, "%s offset %d", file.Path, offset)
-					detectedCount++
-				case model.isEqual(models[1]):
-					// A damaged last record is a torn write. The log detects the older index.
-					require.Contains(t, file.Path, "MANIFEST")
-				default:
-					require.True(t, model.isEqual(models[2]), "%s offset %d gives index %d", file.Path, offset, model.index)
+				bitOffset, isLikely := offset*8+random.Int64N(8), random.IntN(2) == 0
+				// After a failed lookup every call fails, so the scan also gets a copy of its own.
+				for _, isScanOnly := range []bool{false, true} {
+					device := original.Clone()
+					require.NoError(t, device.FlipBit(file.Path, bitOffset))
+					model, err := readDamagedDisk(t, device, models, isLikely, isScanOnly)
+					switch {
+					case err != nil:
+						require.ErrorIs(t, err, disk.ErrCorrupt, "%s offset %d", file.Path, offset)
+						detectedCount++
+					case model.isEqual(models[1]):
+						// A damaged last record is a torn write. The log detects the older index.
+						require.Contains(t, file.Path, "MANIFEST")
+					default:
+						require.True(t, model.isEqual(models[2]), "%s offset %d gives index %d", file.Path, offset, model.index)
+					}
 				}
 			}
 			require.True(t, file.Size == 0 || detectedCount > 0, file.Path)

@@ -97,7 +97,11 @@ func (c *crashPoint) verifyRecovery(target *simNode) {
 		return nil
 	})
 	c.runWorkloadFor(50 * time.Millisecond)
-	c.crashNodes(simdisk.PowerLoss, c.nodes...)
+	mode := c.mode
+	if mode == simdisk.ProcessCrash {
+		mode = simdisk.PowerLoss
+	}
+	c.crashNodes(mode, c.nodes...)
 }
 
 func TestBootstrap_SurvivesACrashAtEveryOperation(t *testing.T) {

@@ -45,10 +45,21 @@ func TestSnapshot_SucceedsAfterInterruptionsAndPinsNoLog(t *testing.T) {
 // CockroachDB #74694: receivers of many snapshots were overloaded. Simulated
 // time shows whether a transfer blocks other shards, not how much CPU it takes.
 func TestSnapshots_DelayNoWriteAndCauseNoElection(t *testing.T) {
-	options := newOptions()
-	options.shardCount, options.snapshotRate, options.workload.GroupCount = 12, 64<<10, 1
-	// The large values must not throttle the shards by themselves.
-	options.memtableBudget, options.replayBudget, options.retentionBudget = 16<<20, 1<<20, 1<<20
+	for name, setBudgets := range map[string]func(*options){
+		// The large values throttle followers, which must not delay a commit either.
+		"small_budgets": func(*options) {},
+		"large_budgets": func(o *options) { o.memtableBudget, o.replayBudget, o.retentionBudget = 16<<20, 1<<20, 1<<20 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.shardCount, options.snapshotRate, options.workload.GroupCount = 12, 64<<10, 1
+			setBudgets(&options)
+			runSnapshotScenario(t, options)
+		})
+	}
+}
+
+func runSnapshotScenario(t *testing.T, options options) {
 	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
 		target, before := followers[0], s.waitUntilBalanced()
 		var shards []uint32 // The others return to the target after its rebuild.
