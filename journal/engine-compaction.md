@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design's engine figures came from under 1 GB of data. Compaction at real size would dominate wear, and might cancel the gain of having no WAL. The target is 40% fewer device bytes than double logging.
+The first estimates of the engine's wear came from under 1 GB of data. Compaction at real size would dominate wear, and might cancel the gain of having no WAL. The target is 40% fewer device bytes than double logging.
 
 ## Method
 

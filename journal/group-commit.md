@@ -71,7 +71,7 @@ needs no message, and a disagreement only delays a commit.
 | | 20 ms | 12,596 | 1,526 | 8.6 / 19.8 |
 
 With one disk for 45 nodes, the other 27 take the syncs that the spare ones give up. The lower p99 in two rows may be one
-flush more or less in a 5 s run. The median rises, and the design promises batching without added latency, so the switch is
+flush more or less in a 5 s run. The median rises, and `docs/guarantees.md` promises batching without added latency, so the switch is
 off by default. A third of the simulation's seeds run with it.
 
 ## Direct against buffered log writes

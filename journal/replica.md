@@ -27,7 +27,7 @@ leader ticks only when something is overdue, so a busy shard sends no heartbeats
 Idle, 45 nodes used 0.50 cores, and 0.46 with their ticks aligned to the wall clock, because heartbeats then arrive while the
 process is awake (8 threads each; 0.39 with 2; one run each).
 
-**A hung disk does not stop heartbeats.** The starting design stopped them, which costs a stall timeout, a liveness timeout and an
+**A hung disk does not stop heartbeats.** The first plan was to stop them, which costs a stall timeout, a liveness timeout and an
 election, and on a shared disk would depose every leader at once. Here the leader commits through its followers, announces itself
 unfit after 500 ms, and transfers to a fit voter. If none is fit, nothing moves.
 
@@ -39,7 +39,7 @@ The same protocol needs only "is your term still at most mine?", which a followe
 message, but would trust clocks. Confirming per node pair rather than per shard would need followers to report every term change
 in order; it was not built.
 
-**A snapshot is the tables plus a copy of the memtable**, taken on the worker. The starting design flushed first, which would
+**A snapshot is the tables plus a copy of the memtable**, taken on the worker. The first plan was to flush first, which would
 make a rebuild wait for a flush that may be the problem. The receiver installs outside the library and then builds a new replica
 from storage, exactly as a restart does, so installation and recovery share one path. A replica exists only after its first
 snapshot: there is no uninitialized state that could vote.
