@@ -82,6 +82,31 @@ func SubmitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.R
 	})
 }
 
+// retryBatch sends refused calls again from one goroutine. With a goroutine for
+// each, thousands would queue on the client's locks and delay the responses.
+type retryBatch struct {
+	mutex sync.Mutex
+	calls []*call
+}
+
+func (b *retryBatch) addCall(c *call) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.calls = append(b.calls, c); len(b.calls) == 1 {
+		time.AfterFunc(drawRetryDelay(), b.submitCalls)
+	}
+}
+
+func (b *retryBatch) submitCalls() {
+	b.mutex.Lock()
+	calls := b.calls
+	b.calls = nil
+	b.mutex.Unlock()
+	for _, c := range calls {
+		c.submitRequest()
+	}
+}
+
 func drawRetryDelay() time.Duration { return minRetryDelay + rand.N(4*minRetryDelay) }
 
 // startTicker calls tick at each interval until stop is called. stop waits for

@@ -161,7 +161,7 @@ func (c *call) finishRequest(response *onelogv1.Response) {
 	// At saturation a refusal is back pressure: the request keeps its slot.
 	if result == resultRefused && load.getRate() == 0 && c.ctx.Err() == nil {
 		load.recorder.addSample(sample{scheduled: now, finished: now, result: resultRetried}, nil)
-		time.AfterFunc(drawRetryDelay(), c.submitRequest)
+		load.retries.addCall(c)
 		return
 	}
 	if err := c.settleAnswer(response, now); err != nil {

@@ -17,6 +17,7 @@ import (
 // Its methods must not be called concurrently.
 type Load struct {
 	plan
+	retries  retryBatch
 	target   Target
 	dataset  dataset
 	model    model
