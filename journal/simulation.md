@@ -57,7 +57,26 @@ answer moved the unconfirmed read only from 0 of 30 to 1 of 60: a cut-off leader
 
 Two scenarios were wrong at first. The full-disk test expected an error, but the node freed log segments and carried on; now another writer takes every freed
 byte. The snapshot test saw 100 to 109 ms in 7 of 30 seeds, at the follower's crash and not during a transfer: its 32 KiB values exceeded a 64 KiB memtable budget.
-With a budget that fits them, and the same limit, 30 of 30 pass.
+With a budget that fits them, and the same limit, 30 of 30 passed. That correction was itself wrong: see the next section.
+
+## Review of corrected tests
+
+A separate review, by a model that wrote none of these changes, read the edits to existing fault tests up to `b501968`.
+
+| Correction | Verdict | Action |
+|---|---|---|
+| Full disk stays full (`53ff6bf`) | Stricter. The limits are the same, and the interceptor outlives the crash, so the restart still has no free byte | None |
+| Snapshot test's larger budgets (`53ff6bf`) | **Weaker: it hid a defect.** A throttled follower dropped appends, and the leader repeated them only after two ticks | The test runs with both sets of budgets |
+| One crash point in 16 by default (`7aa25d9`, `44a7f4c`) | Weaker, because CI never ran the rest | CI runs all. 1,510 of 1,510 passed, in 128 s on two cores |
+| The second crash after a crash point is always a clean power loss (`44a7f4c`) | Stricter after a process crash, weaker for torn writes | The torn mode tears again |
+| Two counters left the random set's coverage check (`7aa25d9`) | As strict: the held-flush and drain scenarios assert them | None |
+| The engine's bit-flip test does lookups first (`4e20f4e`) | Stricter for lookups, but the scan no longer ran once a lookup failed | Each flip is also read by a scan alone |
+| The ignored-condition test has one request in flight (`876613a`) | Weaker: no concurrency | It also runs with 512, and must fail verification |
+| A request behind 5,000 others ends as not applied (`858fe5e`) | Correct for the client's new window, but a sent request was no longer tested | It also runs behind 4,095, and must end as unknown |
+| The log's reuse test waits for the maintainer (`48c82f4`); the engine's crash modes share one run (`d0a35d3`) | As strict | None |
+
+With its original budgets the snapshot test fails seeds 1 to 30 seven times (101 to 108 ms against 100) at the parent of `e6fc2be`, which made followers
+report throttling ([throttling.md](throttling.md)). At `769d63d`, with the same limit, it fails none. The test had been right.
 
 ## Cost
 

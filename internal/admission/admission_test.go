@@ -9,7 +9,7 @@ import (
 // queueModel is a shard that ticks every 50 ms.
 type queueModel struct {
 	Limiter
-	now       int64
+	now          int64
 	requestCount int
 }
 
@@ -17,7 +17,7 @@ type queueModel struct {
 func (m *queueModel) runTicks(tickCount, arrivalCount, serviceCount int) (refusedCount int) {
 	for range tickCount {
 		for range arrivalCount {
-			if m.AdmitRequest(m.requestCount+1) {
+			if m.AdmitRequest(m.requestCount + 1) {
 				m.requestCount++
 			} else {
 				refusedCount++
