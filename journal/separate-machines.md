@@ -53,7 +53,7 @@ Write p50 / p99 in ms, open loop. The first column is the rate for 45 nodes; 15 
 
 The errors that I examined were refusals for overload. The generators' send delay had a p99 under 10 ms, except for 12 and 26 ms on one generator in two runs of `7cc765a`.
 
-**No rate holds a p99 of 10 ms here.** At almost no load, two round trips and steal already exceed it. These runs cannot tell whether a 1 ms network and dedicated cores would reach it. At 1,000,000 writes/s the p50 is 3.5 to 6 times the idle one, so most of that latency is queueing.
+**No rate holds a p99 of 10 ms here.** At almost no load, two round trips and steal already exceed it. These runs cannot tell whether a 1 ms network and dedicated cores would reach it. At 1,000,000 writes/s the p50 is 3 to 6 times the idle one, so most of that latency is queueing.
 
 ## What limits it
 
@@ -87,7 +87,7 @@ One generator sends 250,000 writes/s over 10 million accounts. A node with 1.2 t
 | `7f7a5e3` | 35 s | 727 | 45 (61) | 38 (53) | 52 | 477 | 0 | 0 |
 | `769d63d` | 35 s | 758 | 60 (106) | 44 (56) | 59 | 389 | 0 | 0 |
 
-The p99 misses 20 ms before the faults too, and the faults do not raise it once leaders have moved. In the first run the slow shard was outside the rebuilt node's copyset, and its replicas detected the silence on time. I did not find the cause, and three later runs do not prove that it is gone.
+The p99 misses 20 ms before the faults too, and is about the same once leaders have moved. In the first run the slow shard was outside the rebuilt node's copyset, and its replicas detected the silence on time. I did not find the cause, and three later runs do not prove that it is gone.
 
 ## Wrong guesses
 
