@@ -78,9 +78,9 @@ Small size, one change at a time, from 4 KiB blocks and MinLZ:
 
 Value separation was not measured. Pebble cannot ingest a table that refers to blob files, so flushes and rewrites could not use it. The benchmark has `-separate-values` for the conventional variants. Table size stayed at 8 MiB.
 
-## A base level that was too large
+## Capping the base level
 
-A real cluster with 14.5 GB per node and a 2 GiB memory budget wrote 811 compaction bytes per write, ten times the benchmark's figure. The base level was 32 memtable budgets, 13 GB there, so Pebble kept no level between 0 and the last. But the replay budget, which the benchmark does not model, forces flushes long before such a memtable budget is used. Each small level 0 was therefore merged into the whole shard.
+A real cluster with 14.5 GB per node and a 2 GiB memory budget wrote 811 compaction bytes per write, ten times the benchmark's figure. The first explanation: the base level was 32 memtable budgets, 13 GB there, so Pebble kept no level between 0 and the last. But the replay budget, which the benchmark does not model, forces flushes long before such a memtable budget is used. Each small level 0 would therefore be merged into the whole shard.
 
 A model of that node, with 2.3 GB of tables and 16 MiB of memtables, shows the effect:
 
@@ -91,8 +91,10 @@ A model of that node, with 2.3 GB of tables and 16 MiB of memtables, shows the e
 | 0.8 GB | 138 | 135 |
 | 0.4 GB | 149 | 138 |
 
-Too small a base level costs little and too large a one costs a lot, so the budget in the formula is now capped at 192 MiB, which gives at most 6 GiB. The cluster run has not been repeated with the cap. A replay budget far below the default would bring the effect back at a smaller data size.
+Too small a base level costs little and too large a one costs a lot, so the budget in the formula is now capped at 192 MiB, which gives at most 6 GiB. A replay budget far below the default would bring the effect back at a smaller data size.
 
 ## A wrong method
 
 The first runs wrote as fast as possible. Level 0 then sat at its stall limit, 18 to 21 tables deep, which halved the compaction bytes (706 instead of 1,320 in the first row) and starved expiry. A real node writes ten times more slowly and has no such backlog, so the driver now waits for maintenance.
+
+**The cap did not explain the cluster's figure.** With it, the first 10 minutes after the preload wrote 869 bytes. Without it, compaction had fallen to 20 bytes after minute 25. The preload's backlog is the likelier cause, but neither run was long enough to show the steady state: see `data-size.md`. The comparison with double logging therefore rests on this benchmark alone. The cap stays, because the model shows its gain.
