@@ -2,7 +2,7 @@
 
 ## Problem
 
-The user's node holds 222 million keys and 133 or 667 GB. No cluster run had come near that key count, so throughput, wear, memory, restart and rebuild at size were unknown.
+A production node is expected to hold 222 million keys and 133 or 667 GB. No cluster run had come near that key count, so throughput, wear, memory, restart and rebuild at size were unknown.
 
 ## Conditions
 
