@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 // maintenanceRetryDelay follows a failed compaction or rewrite. Pebble's own
@@ -32,10 +34,7 @@ func newScheduler() *scheduler { return &scheduler{wakeup: make(chan struct{}, 1
 
 func (s *scheduler) notify() {
 	s.isIdle.Store(false)
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(s.wakeup)
 }
 
 func (s *scheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }

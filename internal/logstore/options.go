@@ -11,9 +11,11 @@ import (
 
 // Defaults for the sizes in Options.
 const (
-	DefaultSegmentSize     = 32 << 20
-	DefaultReplayBudget    = 512 << 20
-	DefaultRetentionBudget = 4 << 30
+	DefaultSegmentSize  = 32 << 20
+	DefaultReplayBudget = 512 << 20
+	// DefaultRetentionBudget covers a follower's outage of 10 minutes at 27,800
+	// appends and 2,000 syncs per second.
+	DefaultRetentionBudget = 6 << 30
 )
 
 const (

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 // queue passes submissions to the writer and its progress back. Callers bound
@@ -44,7 +46,7 @@ func (s *Store) Submit(batch *Batch) (ticket uint64) {
 	q.pendingBytes.Add(int64(len(batch.bodies) + len(batch.records)*typicalRecordHeaderSize))
 	if q.pendingSince.IsZero() {
 		q.pendingSince = time.Now()
-		signal(q.wake)
+		wakeup.Signal(q.wake)
 	}
 	if !q.isStopped {
 		batch.records[len(batch.records)-1].ticket = q.lastTicket
@@ -62,7 +64,7 @@ func (s *Store) SetNodeState(state []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.nodeState, q.hasNodeState = bytes.Clone(state), true
-	signal(q.wake)
+	wakeup.Signal(q.wake)
 }
 
 // GetDurableTicket returns the highest durable ticket.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 // replayExtent is an extent to replay from index low on.
@@ -31,7 +33,7 @@ func (s *Store) Replay(after map[uint32]uint64, visit func(shard uint32, index, 
 		s.mutex.Lock()
 		s.isReplaying = false
 		s.mutex.Unlock()
-		signal(s.maintainer.wake)
+		wakeup.Signal(s.maintainer.wake)
 	}()
 	if err := s.directory.replayFiles(files, visit); err != nil {
 		return fmt.Errorf("replay log: %w", err)

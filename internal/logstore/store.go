@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 var (
@@ -189,7 +190,7 @@ func (s *Store) SetFlushedIndex(shard uint32, index uint64) {
 		state.flushedIndex = max(state.flushedIndex, index)
 	}
 	if len(s.index.movedSegments) > 0 {
-		signal(s.maintainer.wake)
+		wakeup.Signal(s.maintainer.wake)
 	}
 }
 
@@ -221,14 +222,6 @@ func (s *Store) ContainsPosition(position Position) bool {
 		boot = s.boots[position.BootNumber-oldest]
 	}
 	return position.BootNumber == boot.BootNumber && position.BootID == boot.BootID && position.Offset <= boot.Offset
-}
-
-// signal wakes the receiver of a channel with capacity 1.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }
 
 func isClosed(channel <-chan struct{}) bool {

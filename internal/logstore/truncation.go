@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 const (
@@ -132,7 +133,7 @@ func (m *maintainer) moveEntries() error {
 	}
 	pinned.movedSize, s.index.movedSegments = int64(len(data)), append(s.index.movedSegments, pinned)
 	s.counters.MovedBytes += uint64(len(data))
-	signal(m.wake)
+	wakeup.Signal(m.wake)
 	return nil
 }
 

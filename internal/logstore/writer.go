@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 const (
@@ -119,7 +120,7 @@ func (w *writer) enableTruncation() {
 		s.mutex.Lock()
 		s.isTruncationEnabled = true
 		s.mutex.Unlock()
-		signal(s.maintainer.wake)
+		wakeup.Signal(s.maintainer.wake)
 	}
 }
 
@@ -235,7 +236,7 @@ func (w *writer) rollOver() error {
 			s.spareBytes -= w.active.size
 			s.index.rollOver(w.active)
 			s.mutex.Unlock()
-			signal(s.maintainer.wake)
+			wakeup.Signal(s.maintainer.wake)
 			return nil
 		case <-s.failed:
 			return errWriterStopped
@@ -263,7 +264,7 @@ func (w *writer) writeWhenSpaceAllows(padded []byte) error {
 			return err
 		}
 		w.enableTruncation()
-		signal(s.maintainer.wake)
+		wakeup.Signal(s.maintainer.wake)
 		select {
 		case <-time.After(spaceRetryInterval):
 		case <-s.failed:

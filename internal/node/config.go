@@ -13,17 +13,16 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/logstore"
 	"github.com/dorellpay/onelog/internal/network"
 )
 
 // The defaults suit a production node.
 const (
-	DefaultMemoryBudget    = 4 << 30
-	DefaultLogSegmentSize  = 32 << 20
-	DefaultLogReplayBudget = 512 << 20
-	// DefaultLogRetentionBudget covers a follower's outage of 10 minutes at 27,800
-	// appends and 2,000 syncs per second.
-	DefaultLogRetentionBudget = 6 << 30
+	DefaultMemoryBudget       = 4 << 30
+	DefaultLogSegmentSize     = logstore.DefaultSegmentSize
+	DefaultLogReplayBudget    = logstore.DefaultReplayBudget
+	DefaultLogRetentionBudget = logstore.DefaultRetentionBudget
 	DefaultSnapshotRate       = 256 << 20
 
 	minimumSize    = 4 << 10

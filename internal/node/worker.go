@@ -12,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/logstore"
 	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -107,10 +108,7 @@ func newWorker(s *store, index int) *worker {
 }
 
 func (w *worker) signal() {
-	select {
-	case w.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(w.wake)
 }
 
 func (w *worker) signalDurable() {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 const (
@@ -140,10 +142,7 @@ func (c *connection) enqueueMessages(messages []byte) {
 
 // requestFrame makes the writer send a frame, which is a heartbeat if it has no messages.
 func (c *connection) requestFrame() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(c.wake)
 }
 
 func (c *connection) writeFrames() {

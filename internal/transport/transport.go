@@ -27,6 +27,7 @@ import (
 	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/logstore"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -176,10 +177,7 @@ func (t *Transport) logConnectionError(address string, err error) {
 }
 
 func (t *Transport) wakeDialer() {
-	select {
-	case t.dialWake <- struct{}{}:
-	default:
-	}
+	wakeup.Signal(t.dialWake)
 }
 
 func (t *Transport) runTicker() {
