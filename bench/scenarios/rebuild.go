@@ -140,13 +140,21 @@ func runLargeShard(r *run) {
 	r.startLoad()
 	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != large })
 	r.waitBalanced()
-	r.runPhase(phaseBefore, r.baseline)
 
 	placement := r.connection.Routing.Shards[large-1].NodeIds
-	getVersion := func() uint64 {
+	getLeaderStatus := func() *nodev1.ReplicaStatus {
 		replicas := requireValue(r.nodes.GetNodeStatus(r.ctx, placement[0])).Replicas
-		return replicas[slices.IndexFunc(replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == large })].Membership.Version
+		return replicas[slices.IndexFunc(replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == large })]
 	}
+	getVersion := func() uint64 { return getLeaderStatus().Membership.Version }
+	// The fill needs only a majority, so the others may still be receiving snapshots.
+	filledIndex := getLeaderStatus().LastIndex
+	r.waitUntil("every replica has the large shard", statusInterval, func() bool {
+		status := getLeaderStatus()
+		return status.IsLeader && slices.Min(status.MatchIndexes) >= filledIndex
+	})
+	r.runPhase(phaseBefore, r.baseline)
+
 	connections := cluster.NewConnections(r.nodes.GetDialer().Dial)
 	defer connections.Close()
 	initialBytes := sumReceivedBytes(r.collectStatus())

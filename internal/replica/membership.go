@@ -156,6 +156,11 @@ func hasMajority(members []member, predicate func(*member) bool) bool {
 
 func (r *Replica) hasLiveMajority() bool { return hasMajority(r.members, (*member).isLive) }
 
+// isCurrent reports whether a member is live and keeps up with this leader's log.
+func (r *Replica) isCurrent(m *member) bool {
+	return m.link == nil || (m.isLive() && m.matchIndex > 0 && m.matchIndex+maxLagEntries >= r.hardState.Commit)
+}
+
 // recordWitness notes that a node has written to this inactive replica as a voter.
 func (r *Replica) recordWitness(nodeID uint32, kind wire.MessageKind) {
 	if (kind == kindPreVote || IsFromLeader(kind)) && len(r.witnessNodeIDs) < maxGuestCount && !slices.Contains(r.witnessNodeIDs, nodeID) {
@@ -230,7 +235,7 @@ func (r *Replica) buildChange(request *nodev1.ChangeMembershipRequest) (change *
 		next.Members = append(next.Members, &nodev1.Member{ReplicaId: next.NextReplicaId, NodeId: request.NodeId, StoreId: request.StoreId, Learner: true})
 		next.NextReplicaId++
 	case nodev1.ChangeMembershipRequest_ACTION_PROMOTE:
-		if learner := &r.members[index]; !learner.isLive() || learner.matchIndex == 0 || learner.matchIndex+maxLagEntries < r.hardState.Commit {
+		if learner := &r.members[index]; !r.isCurrent(learner) {
 			return nil, fmt.Errorf("the learner is down or at index %d, the commit index is %d", learner.matchIndex, r.hardState.Commit)
 		}
 		change = &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(next.Members[index].ReplicaId)}
@@ -239,8 +244,8 @@ func (r *Replica) buildChange(request *nodev1.ChangeMembershipRequest) (change *
 		if request.NodeId == r.nodeID {
 			return nil, errors.New("the replica is the leader")
 		}
-		if !hasMajority(slices.Delete(slices.Clone(r.members), index, index+1), (*member).isLive) {
-			return nil, errors.New("the remaining live voters would not be a majority")
+		if !hasMajority(slices.Delete(slices.Clone(r.members), index, index+1), r.isCurrent) {
+			return nil, errors.New("the remaining voters that are live and have caught up would not be a majority")
 		}
 		change = &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(next.Members[index].ReplicaId)}
 		next.Members = slices.Delete(next.Members, index, index+1)

@@ -31,3 +31,16 @@ func TestNewLeader_ReportsChangeUntilMajorityStoresItsCommit(t *testing.T) {
 		require.EqualValues(t, 2, g.hosts[nodeID].replica.membership.Version)
 	}
 }
+
+// The shard would commit nothing until the lagging voter has caught up, perhaps by a snapshot.
+func TestChangeMembership_RefusesRemovalThatLeavesLaggingVoterInMajority(t *testing.T) {
+	g, leader := newLedGroup(t)
+	for range maxLagEntries + 1 {
+		g.submitOperation(1, "value")
+		g.runUntilIdle(connectNodes(1, 2))
+	}
+	removal := &nodev1.ChangeMembershipRequest{ExpectedVersion: 1, Action: nodev1.ChangeMembershipRequest_ACTION_REMOVE, NodeId: 2}
+	require.ErrorIs(t, leader.ChangeMembership(removal, func(error) {}), ErrRefused)
+	removal.NodeId = 3
+	require.NoError(t, leader.ChangeMembership(removal, func(error) {}))
+}
