@@ -54,3 +54,7 @@ With 45 machines and a silent partition of a zone, one shard resumed after 1,398
 A candidate holds a probe until its election ends. The client took those 250 ms for saturation and waited four times as long for the next
 probe. A test with that sequence missed the 1 s limit. The client now uses the lower latency of the last two probes. The run itself left
 no trace that proves this cause.
+
+## A connection that outlives a partition
+
+On separate machines, forwarded requests failed for 6 to 13 s after a 14 s partition had healed. The link kept its TCP connection, which was most likely in retransmission backoff; Raft's own connections are redialed, so leaders returned to a node that the routers could not reach yet. The simulated network has no such backoff and could not show it. A link that stays silent for 2 s after its ping timeout now replaces its connection. The price is that a write without an identity on that connection ends as unknown rather than waiting.

@@ -95,7 +95,7 @@ func (r *Replica) startTask(task *Task) {
 	case r.leader != nil && !r.hasLiveMajority():
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("shard %d has no live majority", r.shard)))
 	case task.IsWrite() && r.leader != nil && r.leader.isStalled():
-		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("a majority of shard %d stores no entries", r.shard)))
+		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, fmt.Sprintf("a majority of shard %d cannot append, because its disks are full or stalled: see onelog status", r.shard)))
 	case task.IsWrite() && r.refusesWrites && r.isThrottled():
 		r.finishTask(task, r.newThrottledRefusal())
 	case task.IsWrite() && r.mustWait(), !r.isReadyLeader():

@@ -19,6 +19,9 @@ const (
 	// pinged. If it sends nothing for pingTimeout more, it is unusable.
 	pingDelay   = 100 * time.Millisecond
 	pingTimeout = 140 * time.Millisecond
+	// silenceTimeout later, its connection is replaced. After a partition, TCP's
+	// retransmission backoff would keep it silent for about as long again.
+	silenceTimeout = 2 * time.Second
 	// reconnectDelay separates a stream's failure from the next stream.
 	reconnectDelay = 100 * time.Millisecond
 )
@@ -47,6 +50,8 @@ type link struct {
 	queue      []attempt
 	needsPing  bool
 	isDraining bool
+	// dropConnection ends the current connection. It is nil until the first dial.
+	dropConnection context.CancelFunc
 
 	// flightMutex is shared only by the stream's two goroutines.
 	flightMutex sync.Mutex
@@ -119,8 +124,14 @@ func (l *link) checkLiveness(now time.Duration) {
 	if l.pingedAt.CompareAndSwap(0, int64(now)) {
 		l.needsPing = true
 		l.trigger.Fire()
-	} else if now-time.Duration(l.pingedAt.Load()) >= pingTimeout {
+	} else if pingedAt := l.pingedAt.Load(); now-time.Duration(pingedAt) >= pingTimeout {
 		l.markUnusable(now)
+		drop := l.dropConnection
+		time.AfterFunc(silenceTimeout, func() {
+			if drop != nil && l.pingedAt.Load() == pingedAt {
+				drop()
+			}
+		})
 	}
 }
 
@@ -145,19 +156,24 @@ func (l *link) skipReconnectBackoff(now time.Duration) {
 }
 
 func (l *link) runStreams() {
-	connection, err := l.router.config.Dial(l.address)
-	if err != nil {
-		l.failAttempts(err)
-		return
-	}
-	defer connection.Close()
-	l.connection.Store(connection)
 	// Only the first stream has attempts waiting for it, and must fail fast.
-	for waitsForReady := false; ; waitsForReady = true {
-		l.failAttempts(l.runStream(connection, waitsForReady))
-		if clock.Sleep(l.ctx, reconnectDelay) != nil {
+	for waitsForReady := false; !waitsForReady || l.ctx.Err() == nil; {
+		connection, err := l.router.config.Dial(l.address)
+		if err != nil {
+			l.failAttempts(err)
 			return
 		}
+		ctx, drop := context.WithCancel(l.ctx)
+		l.connection.Store(connection)
+		l.mutex.Lock()
+		l.dropConnection = drop
+		l.mutex.Unlock()
+		for ; !waitsForReady || ctx.Err() == nil; waitsForReady = true {
+			l.failAttempts(l.runStream(ctx, connection, waitsForReady))
+			_ = clock.Sleep(ctx, reconnectDelay)
+		}
+		// Closing waits for a blocked write.
+		l.router.group.Go(func() { _ = connection.Close() })
 	}
 }
 

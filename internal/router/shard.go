@@ -294,7 +294,7 @@ func (s *shard) abandonCall(c *call, reason error) *call {
 	if errors.Is(reason, errClosed) {
 		code = onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE
 	}
-	failure := request.NewError(code, "%v: shard %d has no reachable leader", reason, s.id)
+	failure := request.NewError(code, "%v: shard %d has no leader that serves requests", reason, s.id)
 	if c.isHeld {
 		failure = request.NewError(code, "%v: shard %d has %d earlier requests without a response", reason, s.id, windowCallCount)
 	} else if c.link != nil {

@@ -19,10 +19,10 @@ import (
 const maxFramingSize = 16
 
 // runStream serves the link over one stream, and returns why that ended.
-func (l *link) runStream(connection *grpc.ClientConn, waitsForReady bool) error {
+func (l *link) runStream(ctx context.Context, connection *grpc.ClientConn, waitsForReady bool) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	ctx, cancel := context.WithCancel(l.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx = metadata.AppendToOutgoingContext(ctx, rpc.ClusterIDHeader, strconv.FormatUint(l.router.clusterID, 10))
 	stream, err := onelogv1.NewKVClient(connection).Stream(ctx, grpc.WaitForReady(waitsForReady))
