@@ -177,7 +177,7 @@ func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done 
 		if s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards)))); s.isFull() {
 			r.overloadCount.Add(1)
 			failure = &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: r.fullMessage}
-		} else if s.isOverLimit() {
+		} else if !s.getLimiter(request.IsRead(message)).admitCall() {
 			r.overloadCount.Add(1)
 			failure = &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "requests arrive faster than the shard answers them"}
 		} else {
@@ -198,7 +198,6 @@ func (r *Router) getShard(id uint32) *shard {
 		return s
 	}
 	s := &shard{router: r, id: id, nextSequence: 1}
-	s.callLimit.Store(int64(s.limiter.GetLimit()))
 	if table := r.table.Load(); len(table.getReplicas(id)) > 0 {
 		s.leader = table.links[table.getReplicas(id)[0]]
 	}

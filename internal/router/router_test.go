@@ -274,6 +274,20 @@ func TestSubmit_HoldsBurstBeyondWindowOfShard(t *testing.T) {
 	})
 }
 
+func TestDo_ServesReadsOfShardWhoseWritesAreStalled(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(servertest.Attempt) {})
+		stalled := f.submitWrites(1, 1000, time.Minute)
+		get := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Get, Key: servertest.FindKey(1)}}}
+		for range 40 {
+			response := f.client.Do(f.newContext(time.Second), get)
+			require.Equal(t, request.Applied, response.Outcome, response.Error)
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Empty(t, stalled)
+	})
+}
+
 func TestDo_RetriesBriefOverload(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.handleWrites(func(a servertest.Attempt) {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -25,10 +24,8 @@ type shard struct {
 	router           *Router
 	id               uint32
 	outstandingBytes atomic.Int64
-	// Callers check the limiter's limit without the mutex: a flood of refusals
-	// would keep responses from it. See journal/overload.md.
-	callCount, callLimit atomic.Int64
-	hasRefused           atomic.Bool
+
+	readLimiter, writeLimiter callLimiter
 
 	mutex sync.Mutex
 	// The calls are in order of submission, and therefore of sequence number.
@@ -37,9 +34,9 @@ type shard struct {
 	sweepCursor *call
 	// heldHead and the heldCount-1 calls after it wait for room in the window.
 	heldHead     *call
-	heldCount    int64
+	heldCount    int
 	nextSequence uint64
-	limiter      admission.Limiter
+	callCount    int
 	// isActive is set while the shard is in Router.activeShards or being swept.
 	isActive bool
 
@@ -73,7 +70,8 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.tail.next = c
 	}
 	s.tail = c
-	if s.callCount.Add(1)-s.heldCount > windowCallCount {
+	s.getLimiter(c.isRead).callCount.Add(1)
+	if s.callCount++; s.callCount-s.heldCount > windowCallCount {
 		c.isHeld, s.heldHead = true, cmp.Or(s.heldHead, c)
 		s.heldCount++
 	}
@@ -87,8 +85,9 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		})
 	}
 	if !s.isActive {
-		s.isActive, s.limiter = true, admission.Limiter{}
-		s.limiter.UpdateLimit(now.Milliseconds(), 0)
+		s.isActive = true
+		s.readLimiter.startWindow(now)
+		s.writeLimiter.startWindow(now)
 		r.activateShard(s)
 	}
 	target, first := s.startAttempt(c, now)
@@ -108,15 +107,6 @@ func (s *shard) isFull() bool {
 	r := s.router
 	limit, total := r.config.MaxOutstandingBytes, r.outstandingBytes.Load()
 	return total >= limit && (total >= 2*limit || s.outstandingBytes.Load()*int64(len(r.shards)) >= limit)
-}
-
-// isOverLimit applies the limiter's limit, and records a refusal.
-func (s *shard) isOverLimit() bool {
-	isOver := s.callCount.Load() >= s.callLimit.Load()
-	if isOver && !s.hasRefused.Load() {
-		s.hasRefused.Store(true)
-	}
-	return isOver
 }
 
 // advanceWindow gives the room of a finished call to the oldest held one.
@@ -194,7 +184,7 @@ func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Respo
 			s.finishCall(c, response)
 		}
 		if response.Error == nil {
-			s.limiter.RecordResult()
+			s.getLimiter(c.isRead).RecordResult()
 		}
 	}
 	s.mutex.Unlock()
@@ -222,7 +212,7 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 	if response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.limiter.IsOverloaded() || !r.retryBudget.takeRetry()) {
+		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.getLimiter(c.isRead).IsOverloaded() || !r.retryBudget.takeRetry()) {
 			return false
 		}
 		c.retryAt = now + getBackoff(c.overloadCount, maxOverloadRetryDelay)
@@ -271,7 +261,8 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	if s.sweepCursor == c {
 		s.sweepCursor = c.next
 	}
-	s.callCount.Add(-1)
+	s.callCount--
+	s.getLimiter(c.isRead).callCount.Add(-1)
 	s.advanceWindow(c)
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.addOutstandingBytes(-c.getCost())

@@ -78,14 +78,11 @@ func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
 	}
 	ended, resumption := s.sweepCalls(s.head, minSweptCount, now, nil)
 	if resumption != nil {
-		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(int(s.callCount.Load())/sweepsPerCycle, minSweptCount), now, ended)
+		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(s.callCount/sweepsPerCycle, minSweptCount), now, ended)
 	}
-	if s.hasRefused.Swap(false) {
-		s.limiter.RecordRefusal()
-	}
-	s.limiter.UpdateLimit(now.Milliseconds(), int(s.callCount.Load()))
-	s.callLimit.Store(int64(s.limiter.GetLimit()))
-	s.isActive = s.head != nil || s.limiter.HasBacklog()
+	s.readLimiter.publishLimit(now)
+	s.writeLimiter.publishLimit(now)
+	s.isActive = s.head != nil || s.readLimiter.HasBacklog() || s.writeLimiter.HasBacklog()
 	return ended, s.isActive
 }
 
