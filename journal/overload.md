@@ -38,6 +38,49 @@ The limiter stays in the leader for callers without the Go client, and for many 
 
 The first seconds of an overload still queue for a second or more: that is the allowance for bursts.
 
+On the quiet host, with the scenario's 1.1 million keys and 575,000 writes/s offered, accepted writes had a p50 of 171 ms and a p99 of
+831 ms: 0.9 to 2.6 s in each of the first 5 seconds, and 272 to 618 ms after them. Refusals had a p99 of 100 ms.
+
+## What the limiter did to saturation runs
+
+A closed loop with 65,536 requests in flight collects most of them on the hottest shard, whose backlog then counts as overload.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| The client checks the limit without the shard's mutex, and sends at most 4,096 requests per shard | `hot-key`, shared host | 4,087/s | 97,000-101,000/s |
+| The generator retries refusals in batches, not from a goroutine each | `payments` | 476,000/s | 753,000/s |
+| | `read-only` | 686,000/s | 1,022,000/s |
+| | `hot-key` | 131,000/s | 152,000/s |
+| | `scan` | 73,000/s | 232,000/s |
+
+One run each, on 5 nodes. The host's speed drifted between the two columns of the second change, so part of that gain may be noise.
+
+**What failed:** the first client limiter refused under the shard's mutex. Tens of thousands of retrying goroutines queued on it, each
+response waited behind them, throughput fell, and the limit followed it down. A refusal must not share a lock with a response.
+
+Refusals still cost the generator: with few enough requests in flight that none is refused, `hot-key` reaches 350,000/s and `read-only`
+1,444,000/s.
+
+## One hot shard
+
+A saturated key raises the p99 of other shards from 7 to 33 ms, which misses the limit of 1.5 times. A worker takes all queued requests
+in each cycle, so the delay follows the hot shard's requests in flight. On a shared host, with a normal p99 of 29 ms:
+
+| Hot requests in flight | Hot writes/s | Other shards' p50 | p99 |
+|---|---|---|---|
+| 0 | | 4.4 ms | 29 ms |
+| 512 | 91,000 | 7.3 ms | 19 ms |
+| 2,048 | 212,000 | 7.9 ms | 25 ms |
+| 8,000 | 285,000 | 15.7 ms | 42 ms |
+
+A smaller window in the client would cap a shard at window / latency, which is 25,000/s for 512 requests at 20 ms. A quota per shard and
+cycle in the worker is the likely fix. It was not built.
+
 ## The metadata group
 
 It shared the worker's limit, so the controller could not read its plan under overload. It now has a reserve of 64 requests.
+
+## Reads of a shard that takes no writes
+
+With one limiter per shard in the client, the reads that finished made stalled writes look like a slow shard. The client then refused reads
+too, and its own message hid the node's. The errors of `held-flush` and `full-disk` showed it. Reads and writes now have a limiter each.

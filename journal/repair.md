@@ -72,3 +72,16 @@ A commit index is stored only with a later entry. Until a majority has stored th
 old membership and may need the removed voter. `ChangeMembership` waits for that entry, but the controller could also learn of the removal
 from a status, a few milliseconds earlier. Waiting for `applied_index == last_index` was rejected, because a busy leader may never show it.
 The leader now reports `is_changing_membership`, and a new leader that commits its predecessor's change adds the entry too.
+
+## Rebuild rate
+
+A wiped node of 1.2 GB in 168 shards first received 106 MB/s, on a host with a load average of 25 to 60. With 4 learners per node and 4
+transfer slots, a slot is idle during each membership change, so the controller now keeps 8 learners in progress. The rate is 231 to
+236 MB/s in four runs, under a default throttle of 268 MB/s. No run with 4 learners was made on the quiet host, so the gain of this change
+alone is unknown. One shard of 4.3 GB reached 213 MB/s with no change: the earlier 143 MB/s was the shared host.
+
+## Removing a voter while another lags
+
+In `large-shard`, the removal of one voter stopped the shard's writes for 9 s. The likely cause: the fill needs only a majority, so other
+followers were far behind, and one of them became part of the new majority. The leader checked only that the remaining voters were
+connected. It now requires that a majority of them has caught up.

@@ -34,3 +34,6 @@ becoming a flush candidate and being moved.
 
 With one held shard the moved files stay below about 42% of the budget. With many, replay bytes can pass the budget, because the age limit
 stays at a third of it or more. The live entries are still bounded by the throttling of the whole worker.
+
+The 10-minute run then showed the same fault in the log's size: 1,128 MB with a retention budget of 1,074 MB. The log kept a whole replay
+budget of segments in any case, beside the moved files. That minimum now shrinks with them too.
