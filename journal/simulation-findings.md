@@ -67,3 +67,16 @@ that stopped simulated time. A reset now follows the data.
 
 The last run (seeds 5001 to 6800, at 79b595a) checked 4.8 million operations through 1.4 million flushes, 700,000 truncated segments, 30,000 elections,
 24,000 membership changes and 9,900 snapshots.
+
+## 10,000 seeds
+
+Seeds 1 to 10,000 ran once on each of two commits, one process per seed as in `run-seeds.sh`, on 13 machines of 8 vCPUs in about 4 minutes. No seed was repeated.
+The five crash-point tests ran beside them with `-sim.stride 1`.
+
+| Commit | Failed seeds | Checked operations | Flushes | Truncated segments | Elections | Membership changes | Snapshots | Crash points | Failed |
+|---|---|---|---|---|---|---|---|---|---|
+| 630129b | 0 | 26,891,939 | 8,074,473 | 3,771,780 | 168,224 | 133,302 | 55,986 | 1,514 | 0 |
+| d40bdad | 0 | 26,892,506 | 8,109,649 | 3,773,254 | 168,506 | 132,470 | 55,591 | 1,514 | 0 |
+
+The seeds missed two bugs that the [check on separate machines](independent-check.md#findings) found: two wrong clocks among three running voters of five, which
+both commits have, and connections that stay in TCP's retransmission backoff after a partition, which 630129b has.

@@ -1,0 +1,102 @@
+# Independent check on separate machines
+
+A model that wrote none of the code listed the promises of the design and of `docs/`, recorded client histories under real faults, and checked them.
+
+**Result.** The main schedule broke no promise at 630129b or at d40bdad. A second schedule of combined faults broke exactly-once at 35778aa: see
+[finding 1](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day). **d40bdad has the same clock code, and no fix had been checked when this was written.**
+
+## Setup
+
+Seven 4-vCPU virtual machines in five zones, two client machines, TLS, 40 shards of five replicas. Three nodes (C, D, E below) are alone in their zones and so hold
+every shard. Segments of 2 MiB, a replay budget of 16 MiB and a retention budget of 48 MiB give each node about 15 flushes and 2 truncations per second, and make an
+outage of 20 s need snapshots. Three recorders ran for 370 s:
+
+- `onelog chaos --endpoints`, with Porcupine and replica checksums.
+- `onelog bench --keys 200000 --rate 10000 --timeout 60s`, verified.
+- HTTP probes of the checker's own, which share no code with the product. Through each node: increments with idempotency keys, repeated until definite;
+  linearizable, follower and stale reads of those counters; keys with TTLs of 3 s, 5 s and 1 h; `/readyz`. All times come from a client's clock.
+
+## Main schedule
+
+| Second | Fault | Evidence that it took effect |
+|---|---|---|
+| 8 | Power loss on C and D | A file that was overwritten twice a second without a sync went back to its last synced content |
+| 28, 274 | Power loss on all nodes | The same, on all seven |
+| 47 | C and D partitioned for 11 s | Requests through them failed |
+| 66, 80 | One-way partitions of 8 s: E cannot send, then C cannot receive | The same |
+| 96 | Three-way partition for 14 s, no majority anywhere | No acknowledged write |
+| 122 | Two nodes paused for 20 s | Timeouts, then snapshots on both |
+| 152 | C's disk limited to 20 operations per second for 14 s | A sync took over 7 s, and C gave up its leaderships |
+| 174, 186 | D's disk full, then also C's and E's, until 208 | `no space left on device` in three logs |
+| 222 to 243 | C's clock a day ahead and D's a day behind, overlapping | The machines' dates |
+| 250 | D's data directory rolled back by four minutes | `old disk` in its log, then erasure and 41 snapshots |
+| 290 | E's machine destroyed, and replaced by an empty one after 37 s | Empty data directory, then all its replicas back |
+
+| Run | Chaos operations | Probe requests | Bench writes | Violations |
+|---|---|---|---|---|
+| Main, 630129b | 339,893 | 181,903 | 3,489,144 | 0 |
+| Combined, 35778aa | 340,810 | 148,587 | 1,618,049 | All three recorders, from finding 1 |
+| Main, d40bdad | 271,269 | 176,147 | 3,674,568 | 0 |
+
+## Promises, in the main schedule at d40bdad
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| 1. Acknowledged writes survive power loss | 3,054 sums, 1,188,759 direct replica reads, equal checksums on 41 shards, 158,028 balances, 14 probe counters | Held; see the first limit below |
+| 2. Linearizable, exactly once | 252,540 operations in Porcupine, 37,134 retries; 34,135 probe increments, 35,424 probe reads, 1,373 repeats at the end | Held here; **violated by finding 1** |
+| 3. No read before catching up | 45,636 stale reads through restarted nodes were at least as new as the writes acknowledged before the restart | Held |
+| 4. No success without a majority | None of the 121 probe writes and linearizable reads that began on a side without a majority succeeded before the heal | Held |
+| 5. Rejoin within 30 s | 16 starts after power loss, ready in 0.3 to 2.5 s | Held, at this size |
+| 6. Old and empty disks | Old disk detected, rebuilt and ready in 7.9 s; new machine in 4.7 s; no wrong answer through either | Held; votes were not observed |
+| 7. Batching adds no latency | | Not checked |
+| 8. A slow shard pins no others | The log never exceeded 48 MiB. Replay bytes reached 20.9 MiB (26.5 at 630129b), above the budget, in single samples while a node caught up, and stayed at 18 MiB on a full disk | Not checked per shard |
+| 9. Snapshots stall no other shard | No bench error during the rebuilds, and no write over 262 ms in the seconds examined. The p99 per second was 50 to 240 ms both before and during the last rebuild | No stall seen; too noisy for a ratio |
+| TTLs and idempotency records last despite a minority of wrong clocks | 26,589 checks in chaos; of 1,130 probe TTLs none ended early or late; 300 keys of 1 h remained | Held here; **violated by finding 1** |
+| Versions are never reused | 406,827 checks | Held |
+| A full disk gives an error, and recovers | One full disk caused no client error. With three, writes stopped, reads of keys without a TTL went on, and writes resumed within about 1 s of free space | Held |
+| Automatic recovery, no hang | Increments and linearizable reads through every node resumed within about 2 s of each heal. The probes timed out only on nodes that were paused, destroyed or losing power. No server exited by itself | Held after finding 2 |
+| The engine writes no WAL | `engine_wal_bytes` was 0 on every node | Held |
+
+Bench saw 32,131 refusals as `overloaded` and no unknown outcome. All but 370 came while no majority could commit. Those 370 came in the seconds before and at
+the first power loss, when the p99 was 400 to 860 ms; their cause was not found.
+
+## Combined schedule
+
+In order: a rollback during power loss on all nodes, with two more power losses 4 s apart; two wiped disks, then two power losses on all nodes within 10 s;
+power loss and restart with all seven disks full. The probes found nothing wrong up to here. The clock step of finding 1 followed, and spoiled the remaining steps
+(a partitioned client, packet loss, power loss on slow disks) and the final checks of the whole run. This schedule was not repeated at d40bdad.
+
+## Findings
+
+### 1. Two wrong clocks of five moved shard time by a day
+
+Set the clocks of C and D a day ahead. Cut the power on all nodes. Start C, D and E, and the others 10 s later. Correct the clocks.
+
+- All 300 keys with a TTL of 1 h were gone, and so were the idempotency records of 1 h. A repeated increment was applied twice.
+- Shard time stayed a day ahead, so new TTLs of 3 s had not ended after 145 s.
+- About 30 s after the correction, every session write of the Go client began to fail with `session_expired`, and did so to the end of the run.
+- `status` said healthy, `/readyz` returned 200, and no node logged a warning about it.
+
+Cause: `Replica.getTime` requires that a majority of the voters' clocks is known, and takes the median of those. With three known, two decide.
+`GetMedianClockOffset` has the same form. `docs/guarantees.md` excuses only the case that most of a shard's clocks are ahead.
+
+Proposed, not tried: accept a time only if a majority of all voters has clocks that agree with it. Also let a client build its sessions from the shard time that a
+refusal reports, and let `status` report a shard time that is far from the clocks.
+
+### 2. Forwarded requests failed for up to 13 s after a partition healed
+
+At 630129b, after a partition of 14 s, the Go client resumed at once, but HTTP requests stalled for 6 s on all nodes and for 13 s on one. The delays match TCP's
+retransmission backoff on the routers' old connections, which neither the simulated network nor the chaos proxy has. e9b99eb replaces a silent connection. At d40bdad
+the same partition ended within about 1 s.
+
+### 3. Full disks were reported as a missing leader
+
+The error was `no reachable leader; last error: a majority of shard N stores no entries`. Since e9b99eb it says that the disks are full or stalled.
+
+## Limits
+
+- This power loss drops the page cache, but keeps direct writes and tears no block. The log uses direct writes, so only the simulation can show a missing log sync.
+- A node held at most about 130 MiB of tables, so restart and rebuild times say nothing about real sizes.
+- A stale read can be forwarded, so the check of promise 3 shows what clients see, not which replica answered.
+- Not covered: bit flips, failed syncs, backup and restore, fleet changes, replacement of a node that stays down, roles, and overload.
+- The fault scripts and the probes depend on the test machines, and are not in the repository.
