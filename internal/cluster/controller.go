@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -88,6 +89,9 @@ func NewController(config Config) *Controller {
 	}
 	for _, result := range []Verdict{VerdictConsistent, VerdictDivergent, VerdictIncomplete} {
 		controller.scrubbedShards.WithLabelValues(string(result))
+	}
+	for _, kind := range planner.ListKinds() {
+		controller.actionCount.WithLabelValues(string(kind))
 	}
 	return controller
 }

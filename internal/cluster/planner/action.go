@@ -22,6 +22,11 @@ const (
 	EraseReplica       Kind = "erase_replica"
 )
 
+// ListKinds returns every Kind.
+func ListKinds() []Kind {
+	return []Kind{Join, SetTopology, EraseStore, AddLearner, Promote, RemoveMember, TransferLeadership, EraseReplica}
+}
+
 // IsNodeAction reports whether the action concerns a node, not one shard.
 func (k Kind) IsNodeAction() bool { return k == Join || k == SetTopology || k == EraseStore }
 
