@@ -11,9 +11,8 @@ type shardClock struct {
 }
 
 // getTime returns the lower median of the voters' wall clocks, in Unix
-// milliseconds, so that one wrong clock moves it in neither direction. It
-// returns 0 until the clocks of a majority are known, and while the known clocks
-// are evenly split.
+// milliseconds, so that a wrong minority moves it in neither direction. It
+// returns 0 until the clocks of a majority are known and agree.
 func (r *Replica) getTime() uint64 {
 	elapsed := r.host.GetElapsedMilli()
 	if elapsed >= r.clock.validUntil {
@@ -33,7 +32,7 @@ func (r *Replica) getTime() uint64 {
 		if 2*len(offsets) <= voterCount {
 			return 0
 		}
-		median, isDecided := transport.SelectMedian(offsets)
+		median, isDecided := transport.SelectMedian(offsets, voterCount)
 		if !isDecided {
 			// Nodes outside the shard break the tie.
 			if median, isDecided = r.host.GetMedianClockOffset(); !isDecided {

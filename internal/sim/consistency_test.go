@@ -237,3 +237,22 @@ func TestClockJump_ExpiresNothingEarlyWhenOnlyTwoClocksAreKnown(t *testing.T) {
 		require.Equal(s.t, "value", s.readValue(put.Operations[0].Key))
 	})
 }
+
+// Three of five nodes restart first, so two wrong clocks are most of the known ones.
+func TestClockJump_ExpiresNothingEarlyWhenMinorityIsMostOfKnownClocks(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, leader *simNode, followers []*simNode) {
+		put := newPut(s.getKey(testedShard, "key"), "value")
+		put.Operations[0].TtlMs = uint64(time.Hour.Milliseconds())
+		s.applyRequest(put)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		leader.startProcess()
+		for _, follower := range followers[:2] {
+			follower.clockOffset.Store(int64(24 * time.Hour))
+			follower.startProcess()
+		}
+		for _, follower := range followers[2:] {
+			time.AfterFunc(5*time.Second, follower.startProcess)
+		}
+		require.Equal(s.t, "value", s.readValue(put.Operations[0].Key))
+	})
+}
