@@ -2,8 +2,8 @@
 
 A model that wrote none of the code listed the promises of the design and of `docs/`, recorded client histories under real faults, and checked them.
 
-**Result.** The main schedule broke no promise at 630129b or at d40bdad. A second schedule of combined faults broke exactly-once at 35778aa: see
-[finding 1](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day). **d40bdad has the same clock code, and no fix had been checked when this was written.**
+**Result.** At ee44192, after the last fix, both fault schedules broke no promise. Earlier runs found three defects, all fixed; one of them
+[broke exactly-once](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day). One of [10,000 simulation seeds](simulation-findings.md#10000-seeds) fails at ee44192, without a wrong answer.
 
 ## Setup
 
@@ -30,41 +30,45 @@ outage of 20 s need snapshots. Three recorders ran for 370 s:
 | 174, 186 | D's disk full, then also C's and E's, until 208 | `no space left on device` in three logs |
 | 222 to 243 | C's clock a day ahead and D's a day behind, overlapping | The machines' dates |
 | 250 | D's data directory rolled back by four minutes | `old disk` in its log, then erasure and 41 snapshots |
-| 290 | E's machine destroyed, and replaced by an empty one after 37 s | Empty data directory, then all its replicas back |
+| 290 | E's machine destroyed, and replaced by an empty one after about 36 s | Empty data directory, then all its replicas back |
 
 | Run | Chaos operations | Probe requests | Bench writes | Violations |
 |---|---|---|---|---|
 | Main, 630129b | 339,893 | 181,903 | 3,489,144 | 0 |
 | Combined, 35778aa | 340,810 | 148,587 | 1,618,049 | All three recorders, from finding 1 |
 | Main, d40bdad | 271,269 | 176,147 | 3,674,568 | 0 |
+| Main, ee44192 | 302,321 | 184,847 | 3,675,122 | 0 |
+| Combined, ee44192 | 196,910 | 136,965 | 2,764,496 | 0 |
 
-## Promises, in the main schedule at d40bdad
+## Promises, in the main schedule at ee44192
 
 | Promise | Evidence | Verdict |
 |---|---|---|
-| 1. Acknowledged writes survive power loss | 3,054 sums, 1,188,759 direct replica reads, equal checksums on 41 shards, 158,028 balances, 14 probe counters | Held; see the first limit below |
-| 2. Linearizable, exactly once | 252,540 operations in Porcupine, 37,134 retries; 34,135 probe increments, 35,424 probe reads, 1,373 repeats at the end | Held here; **violated by finding 1** |
-| 3. No read before catching up | 45,636 stale reads through restarted nodes were at least as new as the writes acknowledged before the restart | Held |
-| 4. No success without a majority | None of the 121 probe writes and linearizable reads that began on a side without a majority succeeded before the heal | Held |
-| 5. Rejoin within 30 s | 16 starts after power loss, ready in 0.3 to 2.5 s | Held, at this size |
-| 6. Old and empty disks | Old disk detected, rebuilt and ready in 7.9 s; new machine in 4.7 s; no wrong answer through either | Held; votes were not observed |
+| 1. Acknowledged writes survive power loss | 3,418 sums, 1,529,582 direct replica reads, equal checksums on 41 shards, 158,028 balances, 14 probe counters | Held; see the first limit below |
+| 2. Linearizable, exactly once | 281,641 operations in Porcupine, 41,551 retries; 35,925 probe increments, 37,860 probe reads, 1,444 repeats at the end | Held after finding 1 |
+| 3. No read before catching up | 47,809 stale reads through restarted nodes were at least as new as the writes acknowledged before the restart | Held |
+| 4. No success without a majority | None of the 120 probe writes and linearizable reads that began on a side without a majority succeeded before the heal | Held |
+| 5. Rejoin within 30 s | 16 starts after power loss, ready in 0.4 to 1.1 s | Held, at this size |
+| 6. Old and empty disks | Old disk detected, rebuilt and ready in 5.7 s; new machine in 2.6 s; no wrong answer through either | Held; votes were not observed |
 | 7. Batching adds no latency | | Not checked |
-| 8. A slow shard pins no others | The log never exceeded 48 MiB. Replay bytes reached 20.9 MiB (26.5 at 630129b), above the budget, in single samples while a node caught up, and stayed at 18 MiB on a full disk | Not checked per shard |
-| 9. Snapshots stall no other shard | No bench error during the rebuilds, and no write over 262 ms in the seconds examined. The p99 per second was 50 to 240 ms both before and during the last rebuild | No stall seen; too noisy for a ratio |
-| TTLs and idempotency records last despite a minority of wrong clocks | 26,589 checks in chaos; of 1,130 probe TTLs none ended early or late; 300 keys of 1 h remained | Held here; **violated by finding 1** |
-| Versions are never reused | 406,827 checks | Held |
+| 8. A slow shard pins no others | The log never exceeded 48 MiB. Replay bytes reached 21.8 MiB, above the budget. In earlier runs such samples (up to 26.5 MiB) were brief, except for 18 MiB on a full disk | Not checked per shard |
+| 9. Snapshots stall no other shard | No bench error during the rebuilds. At d40bdad the p99 per second was 50 to 240 ms both before and during the last one | No stall seen; too noisy for a ratio |
+| TTLs and idempotency records last despite a minority of wrong clocks | 29,270 checks in chaos; of 1,139 probe TTLs none ended early or late; 300 keys of 1 h remained | Held after finding 1 |
+| Versions are never reused | 453,051 checks | Held |
 | A full disk gives an error, and recovers | One full disk caused no client error. With three, writes stopped, reads of keys without a TTL went on, and writes resumed within about 1 s of free space | Held |
 | Automatic recovery, no hang | Increments and linearizable reads through every node resumed within about 2 s of each heal. The probes timed out only on nodes that were paused, destroyed or losing power. No server exited by itself | Held after finding 2 |
 | The engine writes no WAL | `engine_wal_bytes` was 0 on every node | Held |
 
-Bench saw 32,131 refusals as `overloaded` and no unknown outcome. All but 370 came while no majority could commit. Those 370 came in the seconds before and at
-the first power loss, when the p99 was 400 to 860 ms; their cause was not found.
+Bench saw 32,105 refusals as `overloaded` and no unknown outcome, all while no majority could commit or just afterwards. At d40bdad, 370 refusals came in the
+seconds before and at the first power loss, when the p99 was 400 to 860 ms; their cause was not found.
 
 ## Combined schedule
 
-In order: a rollback during power loss on all nodes, with two more power losses 4 s apart; two wiped disks, then two power losses on all nodes within 10 s;
-power loss and restart with all seven disks full. The probes found nothing wrong up to here. The clock step of finding 1 followed, and spoiled the remaining steps
-(a partitioned client, packet loss, power loss on slow disks) and the final checks of the whole run. This schedule was not repeated at d40bdad.
+290 s, in order: a rollback during power loss on all nodes, with two more power losses 4 s apart; two wiped disks, then two power losses on all nodes within 10 s;
+power loss and restart with all seven disks full; the clock step of finding 1; the same with clocks a day behind (added for ee44192); a client partitioned for 14 s
+between those two; 5% packet loss with reordering and a restart; power loss on all nodes with slow disks.
+
+At ee44192 nodes were ready within 5.5 s of a start. The exceptions waited for the fault to end: 12.7 s on full disks, and 9.7 s for a majority of agreeing clocks.
 
 ## Findings
 
@@ -77,11 +81,12 @@ Set the clocks of C and D a day ahead. Cut the power on all nodes. Start C, D an
 - About 30 s after the correction, every session write of the Go client began to fail with `session_expired`, and did so to the end of the run.
 - `status` said healthy, `/readyz` returned 200, and no node logged a warning about it.
 
-Cause: `Replica.getTime` requires that a majority of the voters' clocks is known, and takes the median of those. With three known, two decide.
-`GetMedianClockOffset` has the same form. `docs/guarantees.md` excuses only the case that most of a shard's clocks are ahead.
+Cause: `Replica.getTime` required that a majority of the voters' clocks was known, and took the median of those. With three known, two decided.
+`GetMedianClockOffset` had the same form. `docs/guarantees.md` excused only the case that most of a shard's clocks are ahead.
 
-Proposed, not tried: accept a time only if a majority of all voters has clocks that agree with it. Also let a client build its sessions from the shard time that a
-refusal reports, and let `status` report a shard time that is far from the clocks.
+ee44192 accepts a time only if a majority of all voters' clocks agrees with it. In the same scenario the three nodes then refused requests until the others started,
+and nothing expired early. Remaining: if a majority of clocks is ahead, session writes are refused until real time reaches shard time. That is documented, but
+`status` did not show it.
 
 ### 2. Forwarded requests failed for up to 13 s after a partition healed
 

@@ -70,13 +70,26 @@ The last run (seeds 5001 to 6800, at 79b595a) checked 4.8 million operations thr
 
 ## 10,000 seeds
 
-Seeds 1 to 10,000 ran once on each of two commits, one process per seed as in `run-seeds.sh`, on 13 machines of 8 vCPUs in about 4 minutes. No seed was repeated.
+Seeds 1 to 10,000 ran once on each of three commits, one process per seed as in `run-seeds.sh`, on 13 machines of 8 vCPUs in 4 to 6 minutes.
 The five crash-point tests ran beside them with `-sim.stride 1`.
 
 | Commit | Failed seeds | Checked operations | Flushes | Truncated segments | Elections | Membership changes | Snapshots | Crash points | Failed |
 |---|---|---|---|---|---|---|---|---|---|
 | 630129b | 0 | 26,891,939 | 8,074,473 | 3,771,780 | 168,224 | 133,302 | 55,986 | 1,514 | 0 |
 | d40bdad | 0 | 26,892,506 | 8,109,649 | 3,773,254 | 168,506 | 132,470 | 55,591 | 1,514 | 0 |
+| ee44192 | **1** | 26,835,875 | 8,067,155 | 3,761,392 | 168,584 | 132,852 | 55,809 | 1,506 | 0 |
 
 The seeds missed two bugs that the [check on separate machines](independent-check.md#findings) found: two wrong clocks among three running voters of five, which
-both commits have, and connections that stay in TCP's retransmission backoff after a partition, which 630129b has.
+ee44192 fixes, and connections that stay in TCP's retransmission backoff after a partition, which e9b99eb fixes.
+
+### Seed 8435 at ee44192: the final comparison of replicas never completes (open)
+
+No answer was wrong and no checksums differed, but the run ended before its history was checked. Four instrumented repeats reproduced it once. The seed passed on the
+two earlier commits; runs are not fully deterministic, and nothing in the log points to the clock fix.
+
+1. A fault removed a replica of the metadata group. The controller repaired that only 29 s later, although it should notice a change in about 3 s. The reason was not traced.
+2. The workload wrote for those 29 s, which about tripled the shards' log indexes.
+3. At this seed's snapshot rate of 128 KiB/s, a checksum of one shard then exceeded the test's timeout of 10 s.
+4. A node never cancels a checksum that was abandoned or replaced. The retries and the scrub, every 5 s here, therefore share the rate. In the first failure a newer checksum had apparently replaced the requested one.
+
+`onelog verify` waits 30 minutes, so step 3 belongs to the test. Steps 1 and 4 belong to the product.
