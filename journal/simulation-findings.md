@@ -82,7 +82,7 @@ The five crash-point tests ran beside them with `-sim.stride 1`.
 The seeds missed two bugs that the [check on separate machines](independent-check.md#findings) found: two wrong clocks among three running voters of five, which
 ee44192 fixes, and connections that stay in TCP's retransmission backoff after a partition, which e9b99eb fixes.
 
-### Seed 8435 at ee44192: the final comparison of replicas never completes (open)
+### Seed 8435 at ee44192: the final comparison of replicas never completes
 
 No answer was wrong and no checksums differed, but the run ended before its history was checked. Four instrumented repeats reproduced it once. The seed passed on the
 two earlier commits; runs are not fully deterministic, and nothing in the log points to the clock fix.
@@ -93,3 +93,7 @@ two earlier commits; runs are not fully deterministic, and nothing in the log po
 4. A node never cancels a checksum that was abandoned or replaced. The retries and the scrub, every 5 s here, therefore share the rate. In the first failure a newer checksum had apparently replaced the requested one.
 
 `onelog verify` waits 30 minutes, so step 3 belongs to the test. Steps 1 and 4 belong to the product.
+
+Both are fixed, and the test is unchanged. The 29 s were the controller's 30 s between polls that list replicas: a change that it had not made itself did not show in
+its short polls. Those now compare each node's count of membership changes. A checksum is cancelled once a newer one has replaced it and nobody waits for it. After
+the two fixes, which were not tried separately, the seed passed 64 of 64 runs.

@@ -52,6 +52,8 @@ type reconciler struct {
 	actionResults chan actionResult
 	// scopes holds the context of the actions in flight, by recipient.
 	scopes map[uint32]actionScope
+	// changeCounts holds each node's count of membership changes at its last poll.
+	changeCounts map[uint32]uint64
 }
 
 type actionScope struct {
@@ -69,6 +71,7 @@ func newReconciler(controller *Controller, connections *Connections, tasks *sync
 		pollResults:   make(chan planner.Poll),
 		actionResults: make(chan actionResult),
 		scopes:        make(map[uint32]actionScope),
+		changeCounts:  make(map[uint32]uint64),
 	}
 }
 
@@ -102,6 +105,8 @@ func (r *reconciler) runRounds(ctx context.Context) {
 			r.finishedPolls = append(r.finishedPolls, poll)
 			if poll.Status == nil {
 				r.cancelActions(poll.Node.Id)
+			} else {
+				r.detectMembershipChanges(poll)
 			}
 			if poll.Round == round && update != nil {
 				if awaitedCount--; awaitedCount == 0 {
@@ -131,6 +136,16 @@ func (r *reconciler) runRounds(ctx context.Context) {
 			r.startActions(ctx)
 		}
 	}
+}
+
+// detectMembershipChanges asks for the replicas after a change that an idle
+// poll, which omits them, would not show.
+func (r *reconciler) detectMembershipChanges(poll planner.Poll) {
+	count := poll.Status.Counters["membership_changes"]
+	if count != r.changeCounts[poll.Node.Id] && poll.OmitReplicas {
+		r.planner.RequestFullPoll()
+	}
+	r.changeCounts[poll.Node.Id] = count
 }
 
 func (r *reconciler) pollNode(ctx context.Context, poll planner.Poll) {

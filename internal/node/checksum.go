@@ -24,6 +24,12 @@ type checksumResult struct {
 	done     chan struct{}
 	checksum *nodev1.Checksum
 	err      error
+
+	// ctx ends when the result is no longer the latest and has no waiter, so
+	// that abandoned checksums do not use up the rate.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	waiterCount int
 }
 
 // checksumRegistry holds each shard's latest checksum.
@@ -34,7 +40,7 @@ type checksumRegistry struct {
 }
 
 // beginChecksum returns nil if too many checksums are running.
-func (c *checksumRegistry) beginChecksum(shard uint32, index uint64) *checksumResult {
+func (c *checksumRegistry) beginChecksum(ctx context.Context, shard uint32, index uint64) *checksumResult {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.runningCount == maxChecksumCount {
@@ -43,27 +49,47 @@ func (c *checksumRegistry) beginChecksum(shard uint32, index uint64) *checksumRe
 	if c.latest == nil {
 		c.latest = map[uint32]*checksumResult{}
 	}
+	if previous := c.latest[shard]; previous != nil && previous.waiterCount == 0 {
+		previous.cancel()
+	}
+	result := &checksumResult{index: index, done: make(chan struct{})}
+	result.ctx, result.cancel = context.WithCancel(ctx)
 	c.runningCount++
-	c.latest[shard] = &checksumResult{index: index, done: make(chan struct{})}
-	return c.latest[shard]
+	c.latest[shard] = result
+	return result
 }
 
 func (c *checksumRegistry) endChecksum(result *checksumResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.runningCount--
+	result.cancel()
 	close(result.done)
 }
 
-func (c *checksumRegistry) getLatest(shard uint32) *checksumResult {
+// addWaiter returns the shard's latest result if it is at index, or else nil.
+func (c *checksumRegistry) addWaiter(shard uint32, index uint64) *checksumResult {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.latest[shard]
+	result := c.latest[shard]
+	if result == nil || result.index != index {
+		return nil
+	}
+	result.waiterCount++
+	return result
+}
+
+func (c *checksumRegistry) removeWaiter(shard uint32, result *checksumResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if result.waiterCount--; result.waiterCount == 0 && c.latest[shard] != result {
+		result.cancel()
+	}
 }
 
 func (w *worker) ComputeChecksum(r *replica.Replica) {
 	s := w.store
-	result := s.checksums.beginChecksum(r.GetShard(), r.GetAppliedIndex())
+	result := s.checksums.beginChecksum(s.ctx, r.GetShard(), r.GetAppliedIndex())
 	if result == nil {
 		return
 	}
@@ -76,9 +102,9 @@ func (w *worker) ComputeChecksum(r *replica.Replica) {
 		defer s.checksums.endChecksum(result)
 		defer source.view.Close()
 		// A checksum reads as much as a snapshot, so it shares that budget.
-		if result.err = s.snapshots.sendSlots.Acquire(s.ctx, 1); result.err == nil {
+		if result.err = s.snapshots.sendSlots.Acquire(result.ctx, 1); result.err == nil {
 			defer s.snapshots.sendSlots.Release(1)
-			result.checksum, err = snapshot.ComputeChecksum(s.ctx, source.state, source.view, s.snapshots.sendRate)
+			result.checksum, err = snapshot.ComputeChecksum(result.ctx, source.state, source.view, s.snapshots.sendRate)
 			result.err = s.checkReadError(err)
 		}
 	}
@@ -96,7 +122,8 @@ func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64)
 		if err != nil {
 			return nil, err
 		}
-		if result := s.checksums.getLatest(shard); result != nil && result.index == index {
+		if result := s.checksums.addWaiter(shard, index); result != nil {
+			defer s.checksums.removeWaiter(shard, result)
 			select {
 			case <-result.done:
 				return result.checksum, result.err
