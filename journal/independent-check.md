@@ -2,8 +2,8 @@
 
 A model that wrote none of the code listed the promises of the design and of `docs/`, recorded client histories under real faults, and checked them.
 
-**Result.** At ee44192, after the last fix, both fault schedules broke no promise. Earlier runs found three defects, all fixed; one of them
-[broke exactly-once](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day). One of [10,000 simulation seeds](simulation-findings.md#10000-seeds) fails at ee44192, without a wrong answer.
+**Result.** The main fault schedule broke no promise at ff9701b, and neither schedule did at ee44192, one fix earlier. Earlier runs found three defects, all fixed; one of them
+[broke exactly-once](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day). One of [10,000 simulation seeds](simulation-findings.md#10000-seeds) failed at ee44192, without a wrong answer; all pass at ff9701b.
 
 ## Setup
 
@@ -39,6 +39,11 @@ outage of 20 s need snapshots. Three recorders ran for 370 s:
 | Main, d40bdad | 271,269 | 176,147 | 3,674,568 | 0 |
 | Main, ee44192 | 302,321 | 184,847 | 3,675,122 | 0 |
 | Combined, ee44192 | 196,910 | 136,965 | 2,764,496 | 0 |
+| Main, ff9701b | 335,832 | 169,426 | 3,658,325 | 0 |
+
+At ff9701b the main schedule ran once, and the combined schedule was not repeated. Checksums were equal on 41 shards, and the cluster ended healthy. The 15 timed starts
+after power loss were ready in 0.4 to 0.8 s, the old disk in 5.9 s and the new machine in 3.6 s. Bench saw 47,745 refusals as `overloaded` and no unknown outcome, all
+during the three-way partition or with three full disks. The longest write gap was 20.6 s; those disks were full for 22 s. E's log for its last 28 s before destruction was not kept.
 
 ## Promises, in the main schedule at ee44192
 

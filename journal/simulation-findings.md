@@ -78,6 +78,9 @@ The five crash-point tests ran beside them with `-sim.stride 1`.
 | 630129b | 0 | 26,891,939 | 8,074,473 | 3,771,780 | 168,224 | 133,302 | 55,986 | 1,514 | 0 |
 | d40bdad | 0 | 26,892,506 | 8,109,649 | 3,773,254 | 168,506 | 132,470 | 55,591 | 1,514 | 0 |
 | ee44192 | **1** | 26,835,875 | 8,067,155 | 3,761,392 | 168,584 | 132,852 | 55,809 | 1,506 | 0 |
+| ff9701b | 0 | 26,263,134 | 7,890,074 | 3,643,859 | 168,178 | 133,779 | 55,943 | not run | |
+
+The last row is a later run, with the two fixes for seed 8435: each seed once, on 20 machines of 8 vCPUs in about 3 minutes, without the crash-point tests.
 
 The seeds missed two bugs that the [check on separate machines](independent-check.md#findings) found: two wrong clocks among three running voters of five, which
 ee44192 fixes, and connections that stay in TCP's retransmission backoff after a partition, which e9b99eb fixes.
