@@ -14,9 +14,28 @@ The first design used plain puts. It keeps keys, values and expiry, but the publ
 | Build snapshots offline and install them, as restore does | Not built. It needs sorted input and empty nodes, and cannot run on a live cluster. |
 | `Operation.imported`, for administrators | Chosen. The log holds effects, so only the leader's evaluation changes. |
 
-`max(imported, shard counter + 1)` looked like the safe version rule, but records arrive in any order, so it would change almost every version. The rule is per key instead, and the shard's counter rises to the highest imported version. That costs one lookup per versioned record. The counter of the old cluster is not carried, so a key that was deleted there can meet one of its old versions again.
+`max(imported, shard counter + 1)` looked like the safe version rule, but records arrive in any order, so it would change almost every version. The rule is per key instead, and the shard's counter rises to the highest imported version. That costs one lookup per versioned record. That rule alone reused versions: see the next section.
 
 A shard panics on a stored response that it cannot decode, which was unreachable until a file could supply one. Validation now decodes the value, and a retry checks that the response fits its operations.
+
+## Versions of absent keys
+
+The per-key rule compared only with the current record, and a deleted or expired key has none. Two cases let a stale version match. A key that the *target* had deleted got the imported version, which it could have had before. A key that the *source* had deleted, or wrote after the export, met its old versions again, because the source's counter was not carried.
+
+| Option for the target's absent keys | Result |
+|---|---|
+| Keep tombstones | Rejected: one permanent record per token defeats expiry. |
+| Refuse versions unless the shard is empty | Rejected: one test write would block a migration, and a new version is as safe as a refusal. |
+| A bound that rises with every delete and expiry | Rejected: an export's own tokens expire during its import, so even a new cluster would lose almost all versions. |
+| A fence per shard, with the import's ID | Chosen. |
+
+The first imported record sets the fence to the shard's counter, and an absent key keeps only a version above it. Any write that can make a key absent removes the fence, so the next imported record sets a higher one. The exception is an expiring record that the import stores unchanged under an absent key: an export lists a key once, so that import cannot meet the key again. The fence then names the import, and any other import sets a new one. The fence is in the log and in the applied state, because a fence in the leader's memory would lose versions at each election. An ordinary write pays one comparison. State without a fence, such as older data or a restored shard, is safe as it is.
+
+What remains is an input that lists a key again after its first record has expired. Detecting that needs the tombstones.
+
+For the source's keys, `export` writes a `version_counter` line, which `import` sends to every shard, since the shard count may differ. It is rounded up to a multiple of 2^40 with at least that margin, which covers writes after the export, and lets the first shard's line serve for all. A last line was the first idea, but records that get new versions need the counter before them. Versions in an imported cluster take 6 bytes instead of about 4.
+
+The test of resumption imported version 1 into shards under load and expected it back, which is the unsafe case. It now imports a version above those shards' counters.
 
 ## Order
 

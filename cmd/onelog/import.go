@@ -86,6 +86,9 @@ func (c *importCommand) runImport() error {
 	if summary.ExpiredCount > 0 {
 		message += fmt.Sprintf(" %d of them had already expired.", summary.ExpiredCount)
 	}
+	if summary.NewVersionCount > 0 {
+		message += fmt.Sprintf(" %d records got a new version, because their keys may have had the imported one in this cluster.", summary.NewVersionCount)
+	}
 	_, err = fmt.Fprintln(c.OutOrStdout(), message)
 	return err
 }
@@ -145,34 +148,37 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 		return bulk.ImportSummary{}, err
 	}
 	defer store.Close()
+	routing, err := fetchRouting(c.Context(), c.flags)
+	if err != nil {
+		return bulk.ImportSummary{}, err
+	}
+	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), ID: bulk.NewImportID()}
 	if size < 0 && c.checkpointPath == "" {
-		return c.importWithProgress(input, size, bulk.ImportOptions{Store: store})
+		return c.importWithProgress(input, size, options)
 	}
 
-	checkpoint, err := c.openCheckpoint()
+	checkpoint, err := c.openCheckpoint(routing.ClusterId)
 	if err != nil {
 		return bulk.ImportSummary{}, fmt.Errorf("%w (see --checkpoint and --restart)", err)
 	}
 	if lineCount := checkpoint.GetPosition().LineCount; lineCount > 0 {
 		fmt.Fprintf(c.ErrOrStderr(), "Resuming after line %d.\n", lineCount)
 	}
-	summary, err := c.importWithProgress(input, size, bulk.ImportOptions{Store: store, Start: checkpoint.GetPosition(), OnProgress: checkpoint.Advance})
-	lineCount := checkpoint.GetPosition().LineCount
-	if err == nil || lineCount == 0 {
-		return summary, errors.Join(err, checkpoint.Remove())
+	options.ID, options.Start, options.OnProgress = checkpoint.GetImportID(), checkpoint.GetPosition(), checkpoint.Advance
+	summary, err := c.importWithProgress(input, size, options)
+	if err == nil {
+		return summary, checkpoint.Remove()
 	}
-	if saveError := checkpoint.Save(); saveError != nil || errors.Is(err, bulk.ErrInputChanged) {
+	// A checkpoint without progress still holds the import's ID.
+	lineCount := checkpoint.GetPosition().LineCount
+	if saveError := checkpoint.Save(); saveError != nil || lineCount == 0 || errors.Is(err, bulk.ErrInputChanged) {
 		return summary, errors.Join(err, saveError)
 	}
 	return summary, fmt.Errorf("%w\nThe same command resumes after line %d", err, lineCount)
 }
 
 // openCheckpoint keeps the default file out of the input's directory, which may be read-only.
-func (c *importCommand) openCheckpoint() (*bulk.Checkpoint, error) {
-	clusterID, err := fetchClusterID(c.Context(), c.flags)
-	if err != nil {
-		return nil, err
-	}
+func (c *importCommand) openCheckpoint(clusterID uint64) (*bulk.Checkpoint, error) {
 	fs, path := disk.NewOS(), c.checkpointPath
 	if path == "" {
 		cacheDirectory, cacheError := os.UserCacheDir()
@@ -188,15 +194,15 @@ func (c *importCommand) openCheckpoint() (*bulk.Checkpoint, error) {
 	return bulk.OpenCheckpoint(fs, path, clusterID, c.restart)
 }
 
-// fetchClusterID needs no administrator role, unlike the topology.
-func fetchClusterID(ctx context.Context, flags *clientFlags) (uint64, error) {
+// fetchRouting needs no administrator role, unlike the topology.
+func fetchRouting(ctx context.Context, flags *clientFlags) (*onelogv1.Routing, error) {
 	dialer, err := flags.getDialer()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, routingTimeout)
 	defer cancel()
-	var clusterID atomic.Uint64
+	var result atomic.Pointer[onelogv1.Routing]
 	endpoints := flags.getEndpoints()
 	err = cluster.RunAll(len(endpoints), func(index int) error {
 		connection, err := dialer.Dial(endpoints[index])
@@ -206,13 +212,13 @@ func fetchClusterID(ctx context.Context, flags *clientFlags) (uint64, error) {
 		defer connection.Close()
 		routing, err := onelogv1.NewKVClient(connection).GetRouting(ctx, &onelogv1.GetRoutingRequest{})
 		if err == nil {
-			clusterID.Store(routing.ClusterId)
+			result.Store(routing)
 			cancel()
 		}
 		return err
 	})
-	if clusterID.Load() == 0 {
-		return 0, errors.Join(errors.New("no endpoint returned the cluster's ID"), err)
+	if result.Load() == nil {
+		return nil, errors.Join(errors.New("no endpoint returned the cluster's routing"), err)
 	}
-	return clusterID.Load(), nil
+	return result.Load(), nil
 }

@@ -147,7 +147,11 @@ func TestStreamRecords_VisitsEachKeyOnceWhenLeaderDies(t *testing.T) {
 	expected := putLargeValues(t, c.NewClient(), 24)
 	leaderID, admin := c.WaitHealthy().Shards[1].LeaderNodeID, connectAdmin(t, c)
 	var visited []string
-	require.NoError(t, backup.StreamRecords(t.Context(), admin, 1, func(kind keyspace.Kind, key []byte, record keyspace.Record) error {
+	requireCounter := func(lastVersion uint64) error {
+		require.EqualValues(t, len(expected), lastVersion)
+		return nil
+	}
+	require.NoError(t, backup.StreamRecords(t.Context(), admin, 1, requireCounter, func(kind keyspace.Kind, key []byte, record keyspace.Record) error {
 		require.Equal(t, keyspace.KindData, kind)
 		require.Equal(t, byte(len(visited)), record.Value[0])
 		visited = append(visited, string(key))
@@ -156,5 +160,5 @@ func TestStreamRecords_VisitsEachKeyOnceWhenLeaderDies(t *testing.T) {
 	require.Equal(t, expected, visited)
 
 	failure := errors.New("output is full")
-	require.ErrorIs(t, backup.StreamRecords(t.Context(), admin, 1, func(keyspace.Kind, []byte, keyspace.Record) error { return failure }), failure)
+	require.ErrorIs(t, backup.StreamRecords(t.Context(), admin, 1, requireCounter, func(keyspace.Kind, []byte, keyspace.Record) error { return failure }), failure)
 }

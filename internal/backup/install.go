@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// versionGap separates the record versions after a restore from those of
-	// lost writes, so that a condition on such a version cannot hold by accident.
-	versionGap = 1 << 40
+	// VersionGap separates the record versions after a restore or an import from
+	// those of lost writes, so that a condition on such a version cannot hold.
+	VersionGap = 1 << 40
 	// An installation is attempted for about half a minute.
 	maxInstallAttempts = 30
 	installRetryDelay  = time.Second
@@ -118,7 +118,8 @@ func (i installation) writeSnapshot(ctx context.Context, send func(*nodev1.Snaps
 	return readShardFile(i.source, i.shardID, io.Discard, func(receive receiveFunc) error {
 		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
 			state.Membership = i.membership
-			state.LastVersion += versionGap
+			// Lost writes may have deleted keys, so the fence is no longer valid.
+			state.LastVersion, state.ImportFence = state.LastVersion+VersionGap, nil
 		}, send)
 	})
 }

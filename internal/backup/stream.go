@@ -24,8 +24,11 @@ type receiveFunc = func() (*nodev1.SnapshotChunk, error)
 //
 // If the stream breaks, it continues after the last visited key in a newer
 // snapshot. So each key is visited at most once, and every key that exists
-// throughout the call is visited.
-func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error) error {
+// throughout the call is visited. visitCounter receives each snapshot's highest
+// version, deleted records included, before that snapshot's records.
+func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, visitCounter func(lastVersion uint64) error,
+	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
+) error {
 	var lastKey []byte
 	add := func(key, encoded []byte) error {
 		if bytes.Compare(key, lastKey) <= 0 {
@@ -43,7 +46,18 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 	}
 	return client.CallLeader(ctx, shardID, func(address string) error {
 		return readShard(ctx, client.GetNode(address), &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) error {
-			_, err := snapshot.Read(ctx, receive, nil, add)
+			var state *nodev1.AppliedState
+			_, err := snapshot.Read(ctx, func() (*nodev1.SnapshotChunk, error) {
+				// Read has verified the previous chunk before it asks for the next.
+				if state != nil {
+					if err := visitCounter(state.LastVersion); err != nil {
+						return nil, markPermanent(err)
+					}
+				}
+				chunk, err := receive()
+				state = chunk.GetState()
+				return chunk, err
+			}, nil, add)
 			return err
 		})
 	})

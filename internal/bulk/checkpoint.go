@@ -18,6 +18,7 @@ const (
 
 type checkpointContent struct {
 	ClusterID uint64   `json:"cluster_id"`
+	ImportID  uint64   `json:"import_id"`
 	Position  Position `json:"position"`
 }
 
@@ -32,7 +33,7 @@ type Checkpoint struct {
 // OpenCheckpoint reads or creates a checkpoint. With restart, it discards the
 // progress. It never replaces a file that is not a checkpoint.
 func OpenCheckpoint(fs disk.FS, path string, clusterID uint64, restart bool) (*Checkpoint, error) {
-	c := &Checkpoint{fs: fs, path: path, content: checkpointContent{ClusterID: clusterID}}
+	c := &Checkpoint{fs: fs, path: path, content: checkpointContent{ClusterID: clusterID, ImportID: NewImportID()}}
 	var stored checkpointContent
 	payload, err := disk.ReadFile(fs, path, checkpointVersion)
 	if err == nil {
@@ -50,6 +51,9 @@ func OpenCheckpoint(fs disk.FS, path string, clusterID uint64, restart bool) (*C
 	}
 	return c, c.Save()
 }
+
+// GetImportID returns the ImportOptions.ID of the import.
+func (c *Checkpoint) GetImportID() uint64 { return c.content.ImportID }
 
 // GetPosition returns the prefix of the input that is imported.
 func (c *Checkpoint) GetPosition() Position { return c.content.Position }

@@ -65,6 +65,8 @@ type chunk struct {
 	// lanes holds the records before err, by lane, in line order.
 	lanes                     [laneCount][]numberedRecord
 	recordCount, expiredCount uint64
+	// counter is the line with the highest versionCounter, or zero.
+	counter numberedRecord
 }
 
 // chunkReader splits the input into chunks.
@@ -131,6 +133,12 @@ func (c *chunk) decodeLines() {
 		if err != nil {
 			c.err = &LineError{lineNumber, err}
 			break
+		}
+		if decoded.versionCounter != 0 {
+			if decoded.versionCounter > c.counter.versionCounter {
+				c.counter = numberedRecord{decoded, lineNumber}
+			}
+			continue
 		}
 		lane := &c.lanes[keyspace.GetShard(slot, laneCount)-1]
 		*lane = append(*lane, numberedRecord{decoded, lineNumber})

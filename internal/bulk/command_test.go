@@ -30,6 +30,11 @@ func startCluster(t *testing.T, options devcluster.Options) *clustertest.Cluster
 
 func sortLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
 
+// sortRecordLines omits the version counter, which every import raises.
+func sortRecordLines(text string) []string {
+	return slices.DeleteFunc(sortLines(text), func(line string) bool { return strings.HasPrefix(line, `{"version_counter":`) })
+}
+
 // requireEqualLines names the first difference instead of printing both texts.
 func requireEqualLines(t *testing.T, expected, actual []string) {
 	t.Helper()
@@ -79,7 +84,7 @@ func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(
 		command.Stdin = bytes.NewReader(content)
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		requireEqualLines(t, sortLines(string(content)), sortLines(target.RequireSuccess("export", "-")))
+		requireEqualLines(t, sortRecordLines(string(content)), sortRecordLines(target.RequireSuccess("export", "-")))
 	}
 
 	require.Equal(t, firstResults, runPayments(targetClient))
@@ -95,6 +100,36 @@ func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(
 	require.Greater(t, balance.Version, firstResults[4].Version)
 }
 
+func TestImport_LetsNoStaleVersionOfEitherClusterMatch(t *testing.T) {
+	source, target := startCluster(t, devcluster.Options{ShardCount: 1}), startCluster(t, devcluster.Options{ShardCount: 5})
+	ctx, sourceClient, targetClient := t.Context(), source.NewClient(), target.NewClient()
+	putRecord := func(store *client.Client, key, value string) uint64 {
+		version, err := store.Put(ctx, key, []byte(value))
+		require.NoError(t, err)
+		return version
+	}
+	staleVersion := putRecord(targetClient, "deleted in target", "old")
+	require.NoError(t, targetClient.Delete(ctx, "deleted in target"))
+	require.Equal(t, staleVersion, putRecord(sourceClient, "deleted in target", "new"))
+	sourceVersions := map[string]uint64{}
+	for index := range 40 {
+		key := fmt.Sprint("deleted in source ", index)
+		sourceVersions[key] = putRecord(sourceClient, key, "old")
+		require.NoError(t, sourceClient.Delete(ctx, key))
+	}
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	source.RequireSuccess("export", path)
+	sourceVersions["written after the export"] = putRecord(sourceClient, "written after the export", "old")
+
+	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, target.RequireSuccess("import", path, "--checkpoint", path+".checkpoint", "--json"))
+	_, err := targetClient.Put(ctx, "deleted in target", nil, client.IfVersion(staleVersion))
+	require.ErrorIs(t, err, client.ErrConditionFailed)
+	require.Equal(t, bulk.ImportSummary{RecordCount: 1, NewVersionCount: 1}, summary)
+	for key, version := range sourceVersions {
+		require.Greater(t, putRecord(targetClient, key, "new"), version, key)
+	}
+}
+
 func TestImport_ResumesAfterAnInvalidLineUnderLoadWithANodeDown(t *testing.T) {
 	const lineCount, invalidIndex = 100_000, 70_000
 	cacheDirectory := t.TempDir()
@@ -103,7 +138,7 @@ func TestImport_ResumesAfterAnInvalidLineUnderLoadWithANodeDown(t *testing.T) {
 	load, path := target.StartLoad(), filepath.Join(t.TempDir(), "input.jsonl")
 	lines := make([]string, lineCount)
 	for index := range lines {
-		lines[index] = fmt.Sprintf("{\"key\":\"imported/%d\",\"value\":\"%d\",\"version\":\"1\"}\n", index, 7*index)
+		lines[index] = fmt.Sprintf("{\"key\":\"imported/%d\",\"value\":\"%d\",\"version\":\"1000000000\"}\n", index, 7*index)
 	}
 	writeInput := func(lines []string) { require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o600)) }
 

@@ -32,9 +32,12 @@ type exporter struct {
 	mutex   sync.Mutex
 	output  io.Writer
 	summary ExportSummary
+	// versionCounter is the highest one that has been written.
+	versionCounter uint64
 }
 
-// Export writes one line per record, in no particular order. onProgress may be nil.
+// Export writes a version_counter line, and one line per record in no particular
+// order. onProgress may be nil.
 func Export(ctx context.Context, admin *cluster.Client, output io.Writer, onProgress cluster.ProgressFunc) (ExportSummary, error) {
 	topology, e := admin.GetTopology(), &exporter{output: output}
 	var shardIDs []uint32
@@ -51,7 +54,7 @@ func Export(ctx context.Context, admin *cluster.Client, output io.Writer, onProg
 func (e *exporter) exportShard(ctx context.Context, admin *cluster.Client, shardID uint32) error {
 	var block []byte
 	var counts ExportSummary
-	err := backup.StreamRecords(ctx, admin, shardID, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
+	err := backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
 		exported := record{key: key, value: stored.Value, version: stored.Version, expiresAtMs: stored.ExpiresAt}
 		if kind != keyspace.KindData {
 			decoder := wire.NewDecoder(key)
@@ -73,6 +76,21 @@ func (e *exporter) exportShard(ctx context.Context, admin *cluster.Client, shard
 		return err
 	}
 	return e.writeBlock(block, counts)
+}
+
+// writeVersionCounter writes a counter that exceeds a shard's lastVersion by at
+// least VersionGap. It is rounded up, so one line normally covers all shards.
+func (e *exporter) writeVersionCounter(lastVersion uint64) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	counter := (lastVersion/backup.VersionGap + 2) * backup.VersionGap
+	if counter <= e.versionCounter {
+		return nil
+	}
+	e.versionCounter = counter
+	size, err := fmt.Fprintf(e.output, "{\"version_counter\":\"%d\"}\n", counter)
+	e.summary.SizeBytes += uint64(size)
+	return err
 }
 
 func (e *exporter) writeBlock(block []byte, counts ExportSummary) error {

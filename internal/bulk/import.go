@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -14,6 +15,10 @@ const pipelineDepth = 3
 type ImportOptions struct {
 	// Store receives the records. Nil only validates them.
 	Store Store
+	// ShardCount is the number of the store's data shards.
+	ShardCount uint32
+	// ID is random, and equal in all calls that resume one import.
+	ID uint64
 	// Start is the prefix that an earlier call has imported, or zero.
 	Start Position
 	// OnProgress, if set, is called whenever a longer prefix is durable. Its
@@ -21,25 +26,31 @@ type ImportOptions struct {
 	OnProgress func(Position) error
 }
 
+// NewImportID returns an ImportOptions.ID.
+func NewImportID() uint64 { return rand.Uint64() | 1 }
+
 // ImportSummary counts the work of one call of Import.
 type ImportSummary struct {
 	// RecordCount includes ExpiredCount, the records whose expires_at had passed.
 	RecordCount  uint64 `json:"record_count"`
 	ExpiredCount uint64 `json:"expired_count"`
+	// NewVersionCount counts the records whose version the cluster could not keep.
+	NewVersionCount uint64 `json:"new_version_count"`
 	// SkippedLineCount is the length of ImportOptions.Start.
 	SkippedLineCount uint64 `json:"skipped_line_count"`
 }
 
-// laneJob is one lane's part of a chunk. done receives a value once it is durable.
+// laneJob is one lane's part of a chunk. Once it is durable, done receives the
+// number of its records that got a new version.
 type laneJob struct {
 	records []numberedRecord
-	done    chan<- struct{}
+	done    chan<- uint64
 }
 
 // pendingChunk is a chunk whose jobs have been queued.
 type pendingChunk struct {
 	*chunk
-	done <-chan struct{}
+	done <-chan uint64
 }
 
 // Import writes the records of input. At an invalid line it returns a *LineError
@@ -54,9 +65,9 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	var lanes [laneCount]chan laneJob
 	for index := range lanes {
 		lanes[index] = make(chan laneJob, pipelineDepth+1)
-		group.Go(func() error { return runLane(ctx, options.Store, lanes[index]) })
+		group.Go(func() error { return runLane(ctx, newLane(options), lanes[index]) })
 	}
-	group.Go(func() error { return dispatchChunks(ctx, chunks, &lanes, pending) })
+	group.Go(func() error { return dispatchChunks(ctx, options, chunks, &lanes, pending) })
 	summary := ImportSummary{SkippedLineCount: options.Start.LineCount}
 	group.Go(func() error { return confirmChunks(ctx, pending, options.OnProgress, &summary) })
 	err := group.Wait()
@@ -83,7 +94,7 @@ func readChunks(ctx context.Context, input io.Reader, start Position, chunks cha
 }
 
 // dispatchChunks passes the chunks to the lanes in order, up to the first with an error.
-func dispatchChunks(ctx context.Context, chunks <-chan *chunk, lanes *[laneCount]chan laneJob, pending chan<- pendingChunk) error {
+func dispatchChunks(ctx context.Context, options ImportOptions, chunks <-chan *chunk, lanes *[laneCount]chan laneJob, pending chan<- pendingChunk) error {
 	defer func() {
 		close(pending)
 		for _, jobs := range lanes {
@@ -96,7 +107,13 @@ func dispatchChunks(ctx context.Context, chunks <-chan *chunk, lanes *[laneCount
 			return err
 		}
 		<-next.decoded
-		done := make(chan struct{}, laneCount)
+		// The counter precedes the records, because some of them may get new versions.
+		if next.counter.versionCounter != 0 && options.Store != nil {
+			if err := newLane(options).raiseCounters(ctx, next.counter, options.ShardCount); err != nil {
+				return err
+			}
+		}
+		done := make(chan uint64, laneCount)
 		for index, jobs := range lanes {
 			if err := sendValue(ctx, jobs, laneJob{next.lanes[index], done}); err != nil {
 				return err
@@ -108,15 +125,15 @@ func dispatchChunks(ctx context.Context, chunks <-chan *chunk, lanes *[laneCount
 	}
 }
 
-func runLane(ctx context.Context, store Store, jobs <-chan laneJob) error {
-	writer := newLane(store)
+func runLane(ctx context.Context, writer *lane, jobs <-chan laneJob) error {
 	for job := range jobs {
-		if store != nil {
+		writer.newVersionCount = 0
+		if writer.store != nil {
 			if err := writer.writeRecords(ctx, job.records); err != nil {
 				return err
 			}
 		}
-		job.done <- struct{}{}
+		job.done <- writer.newVersionCount
 	}
 	return nil
 }
@@ -125,9 +142,11 @@ func runLane(ctx context.Context, store Store, jobs <-chan laneJob) error {
 func confirmChunks(ctx context.Context, pending <-chan pendingChunk, onProgress func(Position) error, summary *ImportSummary) error {
 	for next := range pending {
 		for range laneCount {
-			if _, err := receiveValue(ctx, next.done); err != nil {
+			newVersionCount, err := receiveValue(ctx, next.done)
+			if err != nil {
 				return err
 			}
+			summary.NewVersionCount += newVersionCount
 		}
 		summary.RecordCount += next.recordCount
 		summary.ExpiredCount += next.expiredCount

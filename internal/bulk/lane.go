@@ -3,11 +3,13 @@ package bulk
 import (
 	"context"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -36,14 +38,30 @@ type lane struct {
 	request putRequest
 	// lastLines is scratch space: the last line of each key of a batch.
 	lastLines map[recordID]uint64
+	// newVersionCount counts the written records that did not keep their version.
+	newVersionCount uint64
 }
 
 type recordID struct{ key, idempotencyKey string }
 
 func (r *record) getID() recordID { return recordID{string(r.key), string(r.idempotencyKey)} }
 
-func newLane(store Store) *lane {
-	return &lane{store: store, request: newPutRequest(), lastLines: map[recordID]uint64{}}
+func newLane(options ImportOptions) *lane {
+	return &lane{store: options.Store, request: newPutRequest(options.ID), lastLines: map[recordID]uint64{}}
+}
+
+// raiseCounters writes a version_counter line to every shard. A request is
+// routed by its key, so this searches for a key of each shard.
+func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord, shardCount uint32) error {
+	records := make([]numberedRecord, shardCount)
+	for candidate, missingCount := int64(0), shardCount; missingCount > 0; candidate++ {
+		counter.key = strconv.AppendInt(nil, candidate, 10)
+		if target := &records[keyspace.GetShard(keyspace.GetSlot(counter.key), shardCount)-1]; target.key == nil {
+			*target = counter
+			missingCount--
+		}
+	}
+	return l.writeRecords(ctx, records)
 }
 
 // writeRecords may modify records.
@@ -75,6 +93,9 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 		for index, response := range l.submitBatch(ctx, batch) {
 			switch {
 			case response.Outcome == request.Applied:
+				if version := batch[index].version; version != 0 && batch[index].idempotencyKey == nil && response.Results[0].Version != version {
+					l.newVersionCount++
+				}
 			case response.Outcome == request.NotApplied && request.IsTransient(response) && time.Since(progressTime) < refusalTimeout:
 				refused = append(refused, batch[index])
 			default:

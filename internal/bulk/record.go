@@ -23,10 +23,12 @@ import (
 const idempotencyVersion = 1
 
 // record is one line. With an idempotencyKey it is a stored result, and key is
-// its partition key. A number that is 0 is absent.
+// its partition key. With a versionCounter it is no record, and key only selects
+// a shard. A number that is 0 is absent.
 type record struct {
 	key, idempotencyKey, value  []byte
 	version, ttlMs, expiresAtMs uint64
+	versionCounter              uint64
 }
 
 // putRequest is a reusable request with one put.
@@ -35,8 +37,8 @@ type putRequest struct {
 	imported *onelogv1.Imported
 }
 
-func newPutRequest() putRequest {
-	return putRequest{&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, &onelogv1.Imported{}}
+func newPutRequest(importID uint64) putRequest {
+	return putRequest{&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, &onelogv1.Imported{ImportId: importID}}
 }
 
 // setRecord returns the request that writes r. It is valid until the next call.
@@ -44,8 +46,9 @@ func (p putRequest) setRecord(r *record) *onelogv1.Request {
 	operation := p.message.Operations[0]
 	operation.Key, operation.Value, operation.TtlMs, operation.ExpiresAtMs = r.key, r.value, r.ttlMs, r.expiresAtMs
 	operation.Imported = nil
-	if r.version != 0 {
-		operation.Imported, p.imported.Version, p.imported.IdempotencyKey = p.imported, r.version, r.idempotencyKey
+	if r.version != 0 || r.versionCounter != 0 {
+		operation.Imported = p.imported
+		p.imported.Version, p.imported.IdempotencyKey, p.imported.VersionCounter = r.version, r.idempotencyKey, r.versionCounter
 	}
 	return p.message
 }
@@ -88,7 +91,7 @@ type lineDecoder struct {
 
 // newLineDecoder returns a decoder for about inputSize bytes of lines.
 func newLineDecoder(inputSize int) *lineDecoder {
-	return &lineDecoder{request: newPutRequest(), arena: make([]byte, 0, inputSize)}
+	return &lineDecoder{request: newPutRequest(0), arena: make([]byte, 0, inputSize)}
 }
 
 // decodeLine returns a record that the API accepts, and its slot.
@@ -100,6 +103,11 @@ func (d *lineDecoder) decodeLine(line []byte) (record, uint16, error) {
 	switch {
 	case err != nil:
 		return record{}, 0, err
+	case r.versionCounter != 0:
+		if r.key != nil || r.value != nil || r.ttlMs != 0 || r.expiresAtMs != 0 || r.idempotencyKey != nil || r.version != 0 {
+			return record{}, 0, errors.New("version_counter excludes all other fields")
+		}
+		r.key = []byte("version_counter")
 	case r.key == nil:
 		return record{}, 0, errors.New("key or key_base64 is missing or null")
 	case r.value == nil:
@@ -154,11 +162,9 @@ func (d *lineDecoder) decodeField(r *record, name string, value jsontext.Value) 
 	case "idempotency_key", "idempotency_key_base64":
 		return d.decodeBytes(&r.idempotencyKey, "idempotency_key", name, value)
 	case "version":
-		if value.Kind() != 'n' {
-			if r.version, err = strconv.ParseUint(string(d.decodeText(value)), 10, 64); err != nil || r.version == 0 {
-				err = fmt.Errorf("version %.40s is not a positive integer", value)
-			}
-		}
+		r.version, err = d.decodeVersion(name, value)
+	case "version_counter":
+		r.versionCounter, err = d.decodeVersion(name, value)
 	case "ttl":
 		if value.Kind() != 'n' {
 			var failure *onelogv1.Error
@@ -173,6 +179,18 @@ func (d *lineDecoder) decodeField(r *record, name string, value jsontext.Value) 
 		err = fmt.Errorf("unknown field %.40q: expected key, key_base64, value, value_base64, ttl, expires_at or version", name)
 	}
 	return err
+}
+
+// decodeVersion returns 0 for null.
+func (d *lineDecoder) decodeVersion(name string, value jsontext.Value) (uint64, error) {
+	if value.Kind() == 'n' {
+		return 0, nil
+	}
+	version, err := strconv.ParseUint(string(d.decodeText(value)), 10, 64)
+	if err != nil || version == 0 {
+		return 0, fmt.Errorf("%s %.40s is not a positive integer", name, value)
+	}
+	return version, nil
 }
 
 // decodeBytes decodes the field name, which is textName or its base64 form.

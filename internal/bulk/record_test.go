@@ -45,6 +45,8 @@ var invalidLines = map[string]string{
 	`{"key":"a","value_base64":1234}`:             "not a string",
 	`{"key":"a","value":"b","ttl":60}`:            "not a duration",
 	`{"key":"a","value":"b","ttl":"-1s"}`:         "not positive",
+	`{"version_counter":"7","key":"a"}`:           "excludes all other fields",
+	`{"version_counter":18446744073709551615}`:    "outside the range",
 	`{"key":"a","value":"b","version":0}`:         "not a positive integer",
 	`{"key":"a","value":"b","expires_at":1.8e12}`: "RFC 3339",
 
@@ -108,7 +110,7 @@ func FuzzAppendLine(f *testing.F) {
 	f.Add([]byte("\xff{a}"), []byte("\"\\\n\u2028\ufffd"), uint64(1), uint64(253402300799999))
 	f.Fuzz(func(t *testing.T, key, value []byte, version, expiresAtMs uint64) {
 		expected := record{key: key, value: append([]byte{}, value...), version: version, expiresAtMs: expiresAtMs}
-		if _, failure := request.ValidateContent(newPutRequest().setRecord(&expected)); failure == nil {
+		if _, failure := request.ValidateContent(newPutRequest(0).setRecord(&expected)); failure == nil {
 			requireRoundTrip(t, expected)
 		}
 	})

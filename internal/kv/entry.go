@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // An entry is a flags byte, the shard time, and a sequence of tagged effects.
@@ -14,15 +15,23 @@ const (
 
 	tagRecord byte = 1
 	tagResult byte = 2
+	// tagFence sets the import fence and raises the version counter.
+	tagFence byte = 3
+	// tagNoFence removes the import fence.
+	tagNoFence byte = 4
 )
 
-// effect is one change of a shard's state. It sets a record (key is not nil),
-// or stores the response of a session request.
+// effect is one change of a shard's state. Only the fields of its tag are valid.
 type effect struct {
+	tag byte
+
 	key, record []byte
 
 	clientID, sequence, firstUnanswered, expiresAt uint64
 	response                                       []byte
+
+	fence       *nodev1.ImportFence
+	lastVersion uint64
 }
 
 func appendEntryHeader(entry []byte, shardTime uint64) []byte {
@@ -44,6 +53,11 @@ func appendResultEffect(entry []byte, result *effect, shardTime uint64) []byte {
 	entry = binary.AppendUvarint(entry, result.sequence-result.firstUnanswered)
 	entry = binary.AppendUvarint(entry, result.expiresAt-shardTime)
 	return wire.AppendBytes(entry, result.response)
+}
+
+func appendFenceEffect(entry []byte, fence *nodev1.ImportFence, lastVersion uint64) []byte {
+	entry = binary.LittleEndian.AppendUint64(append(entry, tagFence), fence.ImportId)
+	return binary.AppendUvarint(binary.AppendUvarint(entry, fence.Version), lastVersion)
 }
 
 // entryReader iterates over the effects of an entry.
@@ -68,15 +82,19 @@ func (r *entryReader) readEffect(next *effect) bool {
 	if r.decoder.Len() == 0 {
 		return false
 	}
-	switch r.decoder.ReadUint8() {
+	switch next.tag = r.decoder.ReadUint8(); next.tag {
 	case tagRecord:
 		next.key, next.record = r.decoder.ReadBytes(), r.decoder.ReadBytes()
 	case tagResult:
-		next.key = nil
 		next.clientID, next.sequence = r.decoder.ReadUint64(), r.decoder.ReadUvarint()
 		next.firstUnanswered = next.sequence - r.decoder.ReadUvarint()
 		next.expiresAt = r.shardTime + r.decoder.ReadUvarint()
 		next.response = r.decoder.ReadBytes()
+	case tagFence:
+		next.fence = &nodev1.ImportFence{ImportId: r.decoder.ReadUint64(), Version: r.decoder.ReadUvarint()}
+		next.lastVersion = r.decoder.ReadUvarint()
+	case tagNoFence:
+		next.fence, next.lastVersion = nil, 0
 	default:
 		r.decoder.Fail()
 	}

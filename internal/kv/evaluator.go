@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -45,6 +46,8 @@ type Evaluator struct {
 	// entry is the open entry, or nil.
 	entry                  []byte
 	shardTime, lastVersion uint64
+	// importFence is immutable, or nil.
+	importFence *nodev1.ImportFence
 	// The open entry has the number sealedCount.
 	sealedCount, retiredCount uint64
 }
@@ -57,6 +60,7 @@ func NewEvaluator(state *State) *Evaluator {
 		pendingResults: map[sessionKey][]byte{},
 		shardTime:      state.shardTime,
 		lastVersion:    state.lastVersion,
+		importFence:    state.importFence,
 	}
 }
 
@@ -91,9 +95,9 @@ func (e *Evaluator) RetireEntry(entry []byte) {
 	reader := newEntryReader(entry)
 	var next effect
 	for reader.readEffect(&next) {
-		if next.key == nil {
+		if next.tag == tagResult {
 			delete(e.pendingResults, sessionKey{next.clientID, next.sequence})
-		} else if key := aliasString(next.key); e.overlay[key].entryNumber == e.retiredCount {
+		} else if key := aliasString(next.key); next.tag == tagRecord && e.overlay[key].entryNumber == e.retiredCount {
 			delete(e.overlay, key)
 		}
 	}
@@ -118,9 +122,15 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 }
 
 func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Response {
+	if task.Request.Operations[0].Imported != nil {
+		return e.executeImport(task, scratch)
+	}
 	response := executeOperations(task.Request.Operations, e.shardTime, e.lastVersion, scratch)
 	for _, change := range scratch.writes {
 		e.lastVersion = max(e.lastVersion, change.record.Version)
+		if change.record.Version == 0 || change.record.ExpiresAt != 0 {
+			e.removeFence()
+		}
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], change.record)
 		e.addRecord(task, change.operationIndex, scratch)
 	}

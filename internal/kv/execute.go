@@ -87,9 +87,6 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, lastVersion 
 		switch {
 		case operation.Type == onelogv1.OperationType_OPERATION_TYPE_GET:
 			continue
-		case operation.Imported != nil:
-			next = selectImportedRecord(operation.Imported, current, next, lastVersion)
-			result.Version = next.Version
 		case operation.Type != onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			lastVersion++
 			next.Version, result.Version = lastVersion, lastVersion
@@ -116,15 +113,20 @@ func executeOperation(
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
 		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), current.ExpiresAt
 	case onelogv1.OperationType_OPERATION_TYPE_PUT:
-		next := keyspace.Record{Value: operation.Value, ExpiresAt: operation.ExpiresAtMs}
-		if operation.TtlMs != 0 {
-			next.ExpiresAt = shardTime + operation.TtlMs
-		}
-		return next, nil
+		return newPutRecord(operation, shardTime), nil
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 		return executeIncrement(operation, current, result)
 	}
 	return keyspace.Record{}, nil
+}
+
+// newPutRecord returns the record of a put, without its version.
+func newPutRecord(operation *onelogv1.Operation, shardTime uint64) keyspace.Record {
+	next := keyspace.Record{Value: operation.Value, ExpiresAt: operation.ExpiresAtMs}
+	if operation.TtlMs != 0 {
+		next.ExpiresAt = shardTime + operation.TtlMs
+	}
+	return next
 }
 
 func checkCondition(operation *onelogv1.Operation, current keyspace.Record) bool {

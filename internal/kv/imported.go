@@ -4,27 +4,83 @@ import (
 	"bytes"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// selectImportedRecord returns the record that an imported put leaves, given the
-// key's current record. The key's version never falls, and never names two
-// contents. Importing a record twice changes nothing.
-func selectImportedRecord(imported *onelogv1.Imported, current, next keyspace.Record, lastVersion uint64) keyspace.Record {
-	switch {
-	case current.Version == 0:
-		next.Version = imported.Version
-	case len(imported.IdempotencyKey) > 0:
-		// A caller may already have seen the existing result.
-		return current
-	case imported.Version > current.Version:
-		next.Version = imported.Version
-	case next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value):
-		return current
-	default:
-		next.Version = lastVersion + 1
+// executeImport stores an imported record unless the key already has it. The
+// key's version never falls, and never names two contents.
+//
+// Deleted and expired keys leave no record, so the import fence bounds their
+// versions instead. See journal/import-export.md.
+func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Response {
+	operation := task.Request.Operations[0]
+	imported, response := operation.Imported, newResponse(onelogv1.Outcome_OUTCOME_APPLIED, 1)
+	if imported.VersionCounter != 0 {
+		// The fence comes first, because no key has had the skipped versions.
+		fence := e.ensureFence(imported.ImportId)
+		e.lastVersion = max(e.lastVersion, imported.VersionCounter)
+		e.setFence(fence)
+		return response
 	}
-	return next
+	current, next := scratch.records[0], newPutRecord(operation, e.shardTime)
+	if current.IsExpired(e.shardTime) {
+		current = keyspace.Record{}
+	}
+	// A caller may already have seen an existing idempotency record.
+	isResult, isEqual := len(imported.IdempotencyKey) > 0, next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value)
+	switch {
+	case current.Version != 0 && (isResult || isEqual && imported.Version <= current.Version):
+		response.Results[0].Version = current.Version
+		return response
+	case isResult:
+		next.Version = imported.Version
+	default:
+		next.Version = e.assignImportedVersion(operation, current.Version)
+	}
+	response.Results[0].Version = next.Version
+	scratch.record = keyspace.AppendRecord(scratch.record[:0], next)
+	e.addRecord(task, 0, scratch)
+	return response
+}
+
+// assignImportedVersion returns a version above all that the key has had, and
+// updates the fence for the record's expiry. currentVersion is 0 for an absent key.
+func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, currentVersion uint64) uint64 {
+	imported := operation.Imported
+	fence, version := e.ensureFence(imported.ImportId), imported.Version
+	if version <= currentVersion || currentVersion == 0 && version <= fence.Version {
+		version = e.lastVersion + 1
+	}
+	e.lastVersion = max(e.lastVersion, version)
+	switch {
+	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0:
+	case operation.TtlMs != 0 || imported.ImportId == 0 || currentVersion != 0 || version != imported.Version:
+		// The expiry would hide a version, or a content, that the import's input does not contain.
+		e.removeFence()
+	case fence.ImportId == 0:
+		e.setFence(&nodev1.ImportFence{Version: fence.Version, ImportId: imported.ImportId})
+	}
+	return version
+}
+
+// ensureFence returns a fence that is valid for the import, and sets one if necessary.
+func (e *Evaluator) ensureFence(importID uint64) *nodev1.ImportFence {
+	if fence := e.importFence; fence == nil || fence.ImportId != 0 && fence.ImportId != importID {
+		e.setFence(&nodev1.ImportFence{Version: e.lastVersion})
+	}
+	return e.importFence
+}
+
+func (e *Evaluator) setFence(fence *nodev1.ImportFence) {
+	e.importFence, e.entry = fence, appendFenceEffect(e.entry, fence, e.lastVersion)
+}
+
+// removeFence accompanies a write that makes a key absent, now or at its expiry.
+func (e *Evaluator) removeFence() {
+	if e.importFence != nil {
+		e.importFence, e.entry = nil, append(e.entry, tagNoFence)
+	}
 }
 
 // fitsOperations reports whether a stored response can answer operationCount

@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -26,6 +28,81 @@ func TestImportedPut_KeepsVersionUnlessThatLowersOrReusesIt(t *testing.T) {
 	require.EqualValues(t, 8, importRecord("c", "z", 8))
 	shard.restartShard()
 	require.EqualValues(t, 501, shard.executeRequest(buildPut("c", nil, 0)).Results[0].Version)
+}
+
+// importRecord returns the version that the record gets.
+func (s *testShard) importRecord(importID uint64, key string, version, expiresAtMs uint64) uint64 {
+	message := buildPut(key, fmt.Append(nil, importID, version), 0)
+	message.Operations[0].Imported, message.Operations[0].ExpiresAtMs = &onelogv1.Imported{Version: version, ImportId: importID}, expiresAtMs
+	return s.executeRequest(message).Results[0].Version
+}
+
+func (s *testShard) deleteRecord(key string) {
+	s.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: onelogv1.OperationType_OPERATION_TYPE_DELETE, Key: []byte(key)}}})
+}
+
+func TestImportedPut_KeepsVersionsInAnyOrderWhileItsOwnRecordsExpire(t *testing.T) {
+	shard := newTestShard(t)
+	for index, version := range []uint64{100, 7, 1, 300, 8, 2} {
+		for range 2 {
+			require.Equal(t, version, shard.importRecord(1, fmt.Sprint("key", index), version, shard.now+1))
+		}
+		shard.executeRequest(buildPut("unrelated", nil, 0))
+		if shard.applyAll(); index%2 == 0 {
+			shard.flushAll()
+		}
+		shard.restartShard()
+		shard.now += 10
+	}
+}
+
+func TestImportedPut_KeepsVersionsOfSeveralImportsWithoutExpiry(t *testing.T) {
+	shard := newTestShard(t)
+	require.EqualValues(t, 100, shard.importRecord(1, "a", 100, 0))
+	require.EqualValues(t, 7, shard.importRecord(2, "b", 7, 0))
+}
+
+func TestImportedCounter_RaisesNewVersionsAndKeepsImportedOnes(t *testing.T) {
+	shard := newTestShard(t)
+	for _, counter := range []uint64{1000, 10} {
+		message := buildPut("a", nil, 0)
+		message.Operations[0].Imported = &onelogv1.Imported{VersionCounter: counter}
+		shard.executeRequest(message)
+	}
+	shard.applyAll()
+	shard.restartShard()
+	require.EqualValues(t, 7, shard.importRecord(1, "a", 7, 0))
+	require.EqualValues(t, 1001, shard.executeRequest(buildPut("b", nil, 0)).Results[0].Version)
+}
+
+// Each import lists a key once, as an export does, and imports interleave.
+func TestImportedPut_NeverGivesAKeyAVersionAtOrBelowAnEarlierOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shard, highestVersions, isListed := newTestShard(t), map[string]uint64{}, map[string]bool{}
+		drawKey := func(t *rapid.T) string { return rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "key") }
+		requireHigher := func(t *rapid.T, key string, version uint64) {
+			require.Greater(t, version, highestVersions[key], "key %s", key)
+			highestVersions[key] = version
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"import": func(t *rapid.T) {
+				key, importID := drawKey(t), rapid.Uint64Range(1, 4).Draw(t, "importID")
+				if line := fmt.Sprint(importID, key); !isListed[line] {
+					isListed[line] = true
+					expiresAtMs := rapid.SampledFrom([]uint64{0, shard.now + 5}).Draw(t, "expiresAtMs")
+					requireHigher(t, key, shard.importRecord(importID, key, rapid.Uint64Range(1, 12).Draw(t, "version"), expiresAtMs))
+				}
+			},
+			"put": func(t *rapid.T) {
+				key := drawKey(t)
+				requireHigher(t, key, shard.executeRequest(buildPut(key, nil, 5*rapid.Uint64Range(0, 1).Draw(t, "hasTTL"))).Results[0].Version)
+			},
+			"delete":  func(t *rapid.T) { shard.deleteRecord(drawKey(t)) },
+			"expire":  func(*rapid.T) { shard.now += 10 },
+			"flush":   func(*rapid.T) { shard.flushAll() },
+			"restart": func(*rapid.T) { shard.applyAll(); shard.restartShard() },
+		})
+	})
 }
 
 func TestImportedIdempotencyRecord_IsRefusedWhenItsResponseDoesNotFit(t *testing.T) {

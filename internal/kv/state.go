@@ -27,6 +27,8 @@ type State struct {
 	shardTime uint64
 	// lastVersion is the highest version of any record, deleted ones included.
 	lastVersion uint64
+	// importFence is immutable, or nil.
+	importFence *nodev1.ImportFence
 	sessions    sessionTable
 }
 
@@ -41,6 +43,7 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		generation:  1,
 		shardTime:   applied.ShardTimeMs,
 		lastVersion: applied.LastVersion,
+		importFence: applied.ImportFence,
 		sessions:    sessions,
 	}, nil
 }
@@ -51,8 +54,12 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	s.shardTime = max(s.shardTime, reader.shardTime)
 	var next effect
 	for reader.readEffect(&next) {
-		if next.key == nil {
+		switch next.tag {
+		case tagResult:
 			s.sessions.applyResult(&next, s.shardTime)
+			continue
+		case tagFence, tagNoFence:
+			s.importFence, s.lastVersion = next.fence, max(s.lastVersion, next.lastVersion)
 			continue
 		}
 		record, err := keyspace.DecodeRecord(next.record)
@@ -84,6 +91,7 @@ func (s *State) Export() *nodev1.AppliedState {
 	return &nodev1.AppliedState{
 		ShardTimeMs: s.shardTime,
 		LastVersion: s.lastVersion,
+		ImportFence: s.importFence,
 		Sessions:    s.sessions.encodeSessions(s.shardTime),
 	}
 }

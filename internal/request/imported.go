@@ -10,6 +10,8 @@ import (
 const (
 	// MaxImportedVersion leaves a shard's version counter room to grow.
 	MaxImportedVersion = 1 << 62
+	// maxVersionCounter admits the counter of a shard that has imported MaxImportedVersion.
+	maxVersionCounter = 1 << 63
 	// FingerprintSize is the length of the digest that precedes the response in an idempotency record.
 	FingerprintSize = 16
 	// maxIdempotencyRecordSize fits a response with the largest amount of values.
@@ -22,6 +24,12 @@ func validateImported(request *onelogv1.Request) *onelogv1.Error {
 	switch version := operation.Imported.Version; {
 	case len(request.Operations) > 1 || operation.Type != Put || operation.Condition != onelogv1.Condition_CONDITION_NONE || request.Idempotency != nil:
 		return newMisplacedImportError()
+	case operation.Imported.VersionCounter > maxVersionCounter:
+		return NewInvalidError("version_counter %d is outside the range 1 to %d", operation.Imported.VersionCounter, uint64(maxVersionCounter))
+	case operation.Imported.VersionCounter != 0:
+		if version != 0 || len(operation.Imported.IdempotencyKey) > 0 || len(operation.Value) > 0 {
+			return NewInvalidError("version_counter excludes version, idempotency_key and value")
+		}
 	case version == 0 || version > MaxImportedVersion:
 		return NewInvalidError("version %d is outside the range 1 to %d", version, uint64(MaxImportedVersion))
 	}

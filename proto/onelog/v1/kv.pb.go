@@ -462,12 +462,18 @@ func (x *Operation) GetImported() *Imported {
 // Imported makes a put restore a record that "onelog export" has read.
 type Imported struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 2^62. The record keeps this version unless the key has another record
-	// whose version is at least as high. It then gets a new version.
+	// 1 to 2^62. The record keeps this version unless the key may have had one that
+	// is at least as high. It then gets a new version, which the result names.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, the put restores the stored result of this idempotency key, unless
 	// one exists. Operation.key is its partition key, and expires_at_ms is required.
 	IdempotencyKey []byte `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Random, and equal for all records of one export. Without it, later records
+	// can lose their versions after one that expires.
+	ImportId uint64 `protobuf:"fixed64,3,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	// Instead of version, up to 2^63: the put stores no record, and the shard of
+	// its key assigns only higher versions from then on.
+	VersionCounter uint64 `protobuf:"varint,4,opt,name=version_counter,json=versionCounter,proto3" json:"version_counter,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -514,6 +520,20 @@ func (x *Imported) GetIdempotencyKey() []byte {
 		return x.IdempotencyKey
 	}
 	return nil
+}
+
+func (x *Imported) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
+func (x *Imported) GetVersionCounter() uint64 {
+	if x != nil {
+		return x.VersionCounter
+	}
+	return 0
 }
 
 // Session identifies one write of one client. Sequence numbers are compared
@@ -1891,10 +1911,12 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x03max\x18\v \x01(\x12H\x01R\x03max\x88\x01\x01\x12/\n" +
 	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimportedB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"M\n" +
+	"\x04_max\"\x93\x01\n" +
 	"\bImported\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\"\x91\x01\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x1b\n" +
+	"\timport_id\x18\x03 \x01(\x06R\bimportId\x12'\n" +
+	"\x0fversion_counter\x18\x04 \x01(\x04R\x0eversionCounter\"\x91\x01\n" +
 	"\aSession\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +

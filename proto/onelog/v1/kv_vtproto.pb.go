@@ -73,6 +73,8 @@ func (m *Imported) CloneVT() *Imported {
 	}
 	r := new(Imported)
 	r.Version = m.Version
+	r.ImportId = m.ImportId
+	r.VersionCounter = m.VersionCounter
 	if rhs := m.IdempotencyKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -655,6 +657,12 @@ func (this *Imported) EqualVT(that *Imported) bool {
 		return false
 	}
 	if string(this.IdempotencyKey) != string(that.IdempotencyKey) {
+		return false
+	}
+	if this.ImportId != that.ImportId {
+		return false
+	}
+	if this.VersionCounter != that.VersionCounter {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1473,6 +1481,17 @@ func (m *Imported) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VersionCounter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionCounter))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ImportId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImportId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.IdempotencyKey) > 0 {
 		i -= len(m.IdempotencyKey)
@@ -2763,6 +2782,12 @@ func (m *Imported) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ImportId != 0 {
+		n += 9
+	}
+	if m.VersionCounter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionCounter))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3682,6 +3707,35 @@ func (m *Imported) UnmarshalVT(dAtA []byte) error {
 				m.IdempotencyKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionCounter", wireType)
+			}
+			m.VersionCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7134,6 +7188,35 @@ func (m *Imported) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotencyKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportId", wireType)
+			}
+			m.ImportId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionCounter", wireType)
+			}
+			m.VersionCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersionCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

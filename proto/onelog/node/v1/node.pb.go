@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -182,7 +182,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Empty struct {
@@ -370,8 +370,10 @@ type Topology struct {
 	Nodes        []*NodeDescriptor      `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Indexed by shard ID. Shard 0 is the metadata group, so the number of data
 	// shards is len(shards)-1.
-	Shards        []*Placement `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	NextNodeId    uint32       `protobuf:"varint,7,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
+	Shards     []*Placement `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	NextNodeId uint32       `protobuf:"varint,7,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
+	// Absent unless restore created the cluster.
+	Restore       *Restore `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,68 @@ func (x *Topology) GetNextNodeId() uint32 {
 	return 0
 }
 
+func (x *Topology) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// Restore holds what a repeated restore needs to install the same snapshots.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the backup's manifest.
+	ManifestDigest []byte `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
+	// Added to each shard's last_version.
+	VersionGap    uint64 `protobuf:"varint,2,opt,name=version_gap,json=versionGap,proto3" json:"version_gap,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Restore) GetManifestDigest() []byte {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return nil
+}
+
+func (x *Restore) GetVersionGap() uint64 {
+	if x != nil {
+		return x.VersionGap
+	}
+	return 0
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
@@ -467,7 +531,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +543,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +556,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -537,7 +601,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +613,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +626,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -599,14 +663,16 @@ type AppliedState struct {
 	// The local replica. Not part of a snapshot.
 	ReplicaId uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// A tombstone: replica_id and all lower IDs were erased from this store.
-	Erased        bool `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Absent while any version up to last_version may be that of an absent key.
+	ImportFence   *ImportFence `protobuf:"bytes,9,opt,name=import_fence,json=importFence,proto3" json:"import_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +684,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +697,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -690,6 +756,68 @@ func (x *AppliedState) GetErased() bool {
 	return false
 }
 
+func (x *AppliedState) GetImportFence() *ImportFence {
+	if x != nil {
+		return x.ImportFence
+	}
+	return nil
+}
+
+// ImportFence decides whether an imported record may keep its version.
+type ImportFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No absent key has had a higher version, apart from records of import_id.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The import that has stored expiring records since the fence was set, or 0.
+	ImportId      uint64 `protobuf:"fixed64,2,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportFence) Reset() {
+	*x = ImportFence{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportFence) ProtoMessage() {}
+
+func (x *ImportFence) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
+func (*ImportFence) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ImportFence) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ImportFence) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
 // Identity is the content of a data directory's identity file.
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -703,7 +831,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +843,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +856,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -769,7 +897,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +909,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +922,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -834,13 +962,15 @@ type ReplicaStatus struct {
 	ReplayedEntryCount    uint64 `protobuf:"varint,18,opt,name=replayed_entry_count,json=replayedEntryCount,proto3" json:"replayed_entry_count,omitempty"`
 	// Leader only: a change is proposed, or a majority has not stored its commit.
 	IsChangingMembership bool `protobuf:"varint,19,opt,name=is_changing_membership,json=isChangingMembership,proto3" json:"is_changing_membership,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// How far the replica's shard time is ahead of the node's cluster time.
+	TimeAheadMs   uint64 `protobuf:"varint,20,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +982,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +995,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -1001,6 +1131,13 @@ func (x *ReplicaStatus) GetIsChangingMembership() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetTimeAheadMs() uint64 {
+	if x != nil {
+		return x.TimeAheadMs
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State NodeStatus_State       `protobuf:"varint,1,opt,name=state,proto3,enum=onelog.node.v1.NodeStatus_State" json:"state,omitempty"`
@@ -1028,7 +1165,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1177,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1190,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -1168,7 +1305,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1317,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1330,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -1232,7 +1369,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1381,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1394,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -1305,7 +1442,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1454,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1467,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -1360,7 +1497,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1509,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1522,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -1418,7 +1555,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1567,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1580,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -1465,7 +1602,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1614,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1627,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -1522,7 +1659,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1671,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1684,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -1601,7 +1738,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1750,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1763,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -1674,7 +1811,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1823,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1836,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -1727,7 +1864,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1876,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1889,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -1796,7 +1933,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DEAD\x10\x02\"&\n" +
 	"\tPlacement\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x96\x02\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xc9\x02\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1806,7 +1943,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x1e.onelog.node.v1.NodeDescriptorR\x05nodes\x121\n" +
 	"\x06shards\x18\x06 \x03(\v2\x19.onelog.node.v1.PlacementR\x06shards\x12 \n" +
 	"\fnext_node_id\x18\a \x01(\rR\n" +
-	"nextNodeId\"u\n" +
+	"nextNodeId\x121\n" +
+	"\arestore\x18\b \x01(\v2\x17.onelog.node.v1.RestoreR\arestore\"S\n" +
+	"\aRestore\x12'\n" +
+	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1f\n" +
+	"\vversion_gap\x18\x02 \x01(\x04R\n" +
+	"versionGap\"u\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
@@ -1817,7 +1959,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
-	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\x8e\x02\n" +
+	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xce\x02\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1829,7 +1971,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bsessions\x18\x06 \x01(\fR\bsessions\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
-	"\x06erased\x18\b \x01(\bR\x06erased\"\x80\x01\n" +
+	"\x06erased\x18\b \x01(\bR\x06erased\x12>\n" +
+	"\fimport_fence\x18\t \x01(\v2\x1b.onelog.node.v1.ImportFenceR\vimportFence\"D\n" +
+	"\vImportFence\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\timport_id\x18\x02 \x01(\x06R\bimportId\"\x80\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1837,7 +1983,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xd5\x05\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xf9\x05\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -1864,7 +2010,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tthrottled\x18\x10 \x01(\bR\tthrottled\x126\n" +
 	"\x17recovered_flushed_index\x18\x11 \x01(\x04R\x15recoveredFlushedIndex\x120\n" +
 	"\x14replayed_entry_count\x18\x12 \x01(\x04R\x12replayedEntryCount\x124\n" +
-	"\x16is_changing_membership\x18\x13 \x01(\bR\x14isChangingMembership\"\xee\x05\n" +
+	"\x16is_changing_membership\x18\x13 \x01(\bR\x14isChangingMembership\x12\"\n" +
+	"\rtime_ahead_ms\x18\x14 \x01(\x04R\vtimeAheadMs\"\xee\x05\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -1972,7 +2119,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -1981,70 +2128,74 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*NodeDescriptor)(nil),              // 4: onelog.node.v1.NodeDescriptor
 	(*Placement)(nil),                   // 5: onelog.node.v1.Placement
 	(*Topology)(nil),                    // 6: onelog.node.v1.Topology
-	(*Member)(nil),                      // 7: onelog.node.v1.Member
-	(*Membership)(nil),                  // 8: onelog.node.v1.Membership
-	(*AppliedState)(nil),                // 9: onelog.node.v1.AppliedState
-	(*Identity)(nil),                    // 10: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 11: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 12: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 13: onelog.node.v1.NodeStatus
-	(*JoinRequest)(nil),                 // 14: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 15: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 16: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 17: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 18: onelog.node.v1.EraseStoreRequest
-	(*ShardRequest)(nil),                // 19: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 20: onelog.node.v1.SnapshotTarget
-	(*SnapshotChunk)(nil),               // 21: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 22: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 23: onelog.node.v1.Checksum
-	nil,                                 // 24: onelog.node.v1.NodeStatus.CountersEntry
+	(*Restore)(nil),                     // 7: onelog.node.v1.Restore
+	(*Member)(nil),                      // 8: onelog.node.v1.Member
+	(*Membership)(nil),                  // 9: onelog.node.v1.Membership
+	(*AppliedState)(nil),                // 10: onelog.node.v1.AppliedState
+	(*ImportFence)(nil),                 // 11: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 12: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 13: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 14: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 15: onelog.node.v1.NodeStatus
+	(*JoinRequest)(nil),                 // 16: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 17: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 18: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 19: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 20: onelog.node.v1.EraseStoreRequest
+	(*ShardRequest)(nil),                // 21: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 22: onelog.node.v1.SnapshotTarget
+	(*SnapshotChunk)(nil),               // 23: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 24: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 25: onelog.node.v1.Checksum
+	nil,                                 // 26: onelog.node.v1.NodeStatus.CountersEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
 	4,  // 1: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	5,  // 2: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	7,  // 3: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	8,  // 4: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	8,  // 5: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 6: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 7: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	12, // 8: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	24, // 9: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	6,  // 10: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 11: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	8,  // 12: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	20, // 13: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	9,  // 14: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	11, // 15: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	14, // 16: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	6,  // 17: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 18: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	15, // 19: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	16, // 20: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	17, // 21: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	18, // 22: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	21, // 23: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	19, // 24: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	19, // 25: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	22, // 26: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	13, // 27: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 28: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 29: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	6,  // 30: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	8,  // 31: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 32: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 33: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 34: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 35: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.Empty
-	21, // 36: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	23, // 37: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	23, // 38: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 3: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	8,  // 4: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	9,  // 5: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	11, // 6: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	9,  // 7: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 8: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 9: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	14, // 10: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	26, // 11: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	6,  // 12: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 13: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	9,  // 14: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	22, // 15: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	10, // 16: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	13, // 17: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	16, // 18: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	6,  // 19: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 20: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	17, // 21: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	18, // 22: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	19, // 23: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	20, // 24: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	23, // 25: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	21, // 26: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	21, // 27: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	24, // 28: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	15, // 29: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 30: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 31: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	6,  // 32: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	9,  // 33: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 34: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 35: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 36: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 37: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.Empty
+	23, // 38: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	25, // 39: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	25, // 40: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -2058,7 +2209,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
