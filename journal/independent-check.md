@@ -91,7 +91,8 @@ Cause: `Replica.getTime` required that a majority of the voters' clocks was know
 
 ee44192 accepts a time only if a majority of all voters' clocks agrees with it. In the same scenario the three nodes then refused requests until the others started,
 and nothing expired early. Remaining: if a majority of clocks is ahead, session writes are refused until real time reaches shard time. That is documented, but
-`status` did not show it.
+`status` did not show it. It now names such shards, from each leader's shard time minus its cluster time. Followers are not asked, because an isolated one with a
+slow clock would report every shard. Lowering shard time was rejected: it would revive expired records on some replicas only, and let expired session retries execute again.
 
 ### 2. Forwarded requests failed for up to 13 s after a partition healed
 

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -60,6 +61,8 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	health := "healthy"
 	if !status.AllShardsHaveLeader {
 		health = "partly unavailable"
+	} else if len(status.TimeAheadShards) > 0 {
+		health = "shard time is ahead of the clocks"
 	} else if !status.Healthy {
 		health = "available, not at its placement"
 	}
@@ -74,6 +77,9 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	fmt.Fprintf(table, "Shards changing members:\t%s\n", formatIDs(status.MovingShards))
 	fmt.Fprintf(table, "Shards pinning the log:\t%s\n", formatIDs(status.PinningShards))
 	fmt.Fprintf(table, "Throttled shards:\t%s\n", formatIDs(status.ThrottledShards))
+	fmt.Fprintf(table, "Shards ahead of the clocks:\t%s\n", formatList(status.TimeAheadShards, func(shard cluster.ShardStatus) string {
+		return fmt.Sprintf("%d (%s)", shard.ID, (time.Duration(shard.TimeAheadMs) * time.Millisecond).Round(time.Second))
+	}))
 	printShards(table, "Hottest shards", status.HottestShards)
 	printShards(table, "Shards with the highest lag", status.LaggingShards)
 	printShards(table, "All shards", status.Shards)
@@ -120,17 +126,24 @@ func printShards(table io.Writer, title string, shards []cluster.ShardStatus) {
 	}
 }
 
-// formatIDs lists the first few IDs.
 func formatIDs(ids []uint32) string {
+	return formatList(ids, func(id uint32) string { return fmt.Sprint(id) })
+}
+
+// formatList lists the first few elements.
+func formatList[T any](elements []T, formatElement func(T) string) string {
 	const limit = 20
-	if len(ids) == 0 {
+	if len(elements) == 0 {
 		return "none"
 	}
-	text := strings.Trim(fmt.Sprint(ids[:min(len(ids), limit)]), "[]")
-	if len(ids) > limit {
-		text += fmt.Sprintf(" and %d more", len(ids)-limit)
+	var texts []string
+	for _, element := range elements[:min(len(elements), limit)] {
+		texts = append(texts, formatElement(element))
 	}
-	return text
+	if len(elements) > limit {
+		texts = append(texts, fmt.Sprintf("and %d more", len(elements)-limit))
+	}
+	return strings.Join(texts, " ")
 }
 
 // escapeText escapes the control characters in text that came from a node.

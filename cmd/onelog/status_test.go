@@ -24,3 +24,13 @@ func TestPrintStatus_NamesProblemsAndEscapesNodeText(t *testing.T) {
 	}
 	require.NotContains(t, output.String(), "\x1b")
 }
+
+func TestPrintStatus_NamesShardsWhoseTimeIsAheadAndByHowMuch(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, printStatus(&output, &cluster.Status{
+		AllShardsHaveLeader: true,
+		TimeAheadShards:     []cluster.ShardStatus{{ID: 7, TimeAheadMs: 86_399_900}, {ID: 2, TimeAheadMs: 61_000}},
+	}))
+	require.Contains(t, output.String(), "shard time is ahead of the clocks")
+	require.Contains(t, output.String(), "7 (24h0m0s) 2 (1m1s)")
+}

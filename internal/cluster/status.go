@@ -16,6 +16,8 @@ const (
 	topShardCount = 5
 	// sampleInterval separates the two polls of SampleStatus.
 	sampleInterval = 250 * time.Millisecond
+	// maxTimeAheadMs is the difference up to which nodes consider clocks to agree.
+	maxTimeAheadMs = 10_000
 )
 
 // Status summarizes a cluster. Its lists of shard IDs include the metadata
@@ -29,7 +31,7 @@ type Status struct {
 	// AllShardsHaveLeader is true if LeaderlessShards is empty.
 	AllShardsHaveLeader bool `json:"all_shards_have_leader"`
 	// Healthy is true if, in addition, every shard's members are exactly its
-	// placement, running and caught up.
+	// placement, running and caught up, and TimeAheadShards is empty.
 	Healthy bool `json:"healthy"`
 	// LeaderlessShards have no leader that a majority follows.
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
@@ -41,6 +43,9 @@ type Status struct {
 	PinningShards []uint32 `json:"pinning_shards"`
 	// ThrottledShards refuse writes on some node until they have flushed.
 	ThrottledShards []uint32 `json:"throttled_shards"`
+	// TimeAheadShards have a shard time that is more than 10 s ahead of the
+	// clocks. The furthest comes first.
+	TimeAheadShards []ShardStatus `json:"time_ahead_shards"`
 	// HottestShards and LaggingShards are the top of Shards by request count and lag.
 	HottestShards []ShardStatus `json:"hottest_shards"`
 	LaggingShards []ShardStatus `json:"lagging_shards"`
@@ -84,6 +89,8 @@ type ShardStatus struct {
 	LiveVoterCount int      `json:"live_voter_count"`
 	// Lag is the number of entries that the slowest voter lacks.
 	Lag uint64 `json:"lag_entries"`
+	// TimeAheadMs is how far the shard time is ahead of the clocks that the leader knows.
+	TimeAheadMs uint64 `json:"time_ahead_ms"`
 	// WriteCount and ReadCount are summed over the running replicas, each since
 	// its process started.
 	WriteCount uint64 `json:"write_count"`
@@ -144,6 +151,7 @@ func (s *Survey) GetStatus() *Status {
 		MovingShards:          []uint32{},
 		PinningShards:         []uint32{},
 		ThrottledShards:       []uint32{},
+		TimeAheadShards:       []ShardStatus{},
 	}
 	nodes := make(map[uint32]*NodeStatus)
 	for index, descriptor := range s.Topology.Nodes {
@@ -167,9 +175,13 @@ func (s *Survey) GetStatus() *Status {
 		if len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
 			result.MovingShards = append(result.MovingShards, shard.ID)
 		}
+		if shard.TimeAheadMs > maxTimeAheadMs {
+			result.TimeAheadShards = append(result.TimeAheadShards, shard)
+		}
 	}
+	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
-	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0
+	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
@@ -223,7 +235,7 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 		return shard
 	}
 	leader := report.Leader.Status
-	shard.LeaderNodeID = report.Leader.NodeID
+	shard.LeaderNodeID, shard.TimeAheadMs = report.Leader.NodeID, leader.TimeAheadMs
 	nodes[shard.LeaderNodeID].LeaderCount++
 	for index, member := range leader.Membership.GetMembers() {
 		if node := nodes[member.NodeId]; node != nil && !member.Learner && index < len(leader.MatchIndexes) {

@@ -47,6 +47,17 @@ func TestStatus_NamesPinningThrottledAndLaggingShards(t *testing.T) {
 	require.Equal(t, uint64(7), status.Nodes[2].MaxLag)
 }
 
+func TestStatus_NamesShardsWhoseLeaderIsAheadOfTheClocks(t *testing.T) {
+	const dayMs = 86_400_000
+	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
+		statuses[1].Replicas[0].TimeAheadMs, statuses[2].Replicas[0].TimeAheadMs = maxTimeAheadMs, dayMs
+		statuses[1].Replicas[1].TimeAheadMs, statuses[1].Replicas[2].TimeAheadMs = maxTimeAheadMs+1, dayMs
+	})
+	require.False(t, status.Healthy)
+	require.Equal(t, []ShardStatus{status.Shards[2], status.Shards[1]}, status.TimeAheadShards)
+	require.EqualValues(t, dayMs, status.TimeAheadShards[0].TimeAheadMs)
+}
+
 func TestStatus_CountsNoLeaderWithoutMajority(t *testing.T) {
 	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
 		statuses[2].State, statuses[2].Problem = nodev1.NodeStatus_STATE_DAMAGED, "old disk"
