@@ -102,8 +102,9 @@ func (b *retryBatch) submitCalls() {
 	calls := b.calls
 	b.calls = nil
 	b.mutex.Unlock()
+	buffer := new(requestBuffer)
 	for _, c := range calls {
-		c.submitRequest()
+		c.submitRequest(buffer)
 	}
 }
 

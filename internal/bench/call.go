@@ -12,21 +12,14 @@ import (
 // compare-and-sets expects a wrong version. The store must decline them.
 const probeInterval = 1024
 
-// call is one request with what its check needs. Calls are reused, so a request
-// allocates nothing.
+// call determines one request, and holds what its check needs. Calls are
+// reused, so a request allocates nothing.
 type call struct {
 	load *Load
 	done func(*onelogv1.Response)
 	callState
-
-	operations        [2]onelogv1.Operation
-	operationPointers [2]*onelogv1.Operation
-	request           onelogv1.Request
-	scan              onelogv1.ScanRequest
-	idempotency       onelogv1.Idempotency
-	keys              [2][56]byte
-	value             []byte
-	minBalance        int64
+	// nextFree links the calls of a generator that are not in use.
+	nextFree *call
 }
 
 type callState struct {
@@ -35,13 +28,11 @@ type callState struct {
 	driver    Driver
 	kind      callKind
 	// isProbe marks a write whose condition must fail.
-	isProbe bool
-	rank    uint32
+	isProbe     bool
+	rank, shard uint32
 	// stamp is unique, and determines the request's value and random choices.
 	stamp           uint64
 	scheduled, sent time.Duration
-	// key is the first key or the scan prefix.
-	key []byte
 	// delta is the amount that is pending on the account.
 	delta     int64
 	floor     accountFloor
@@ -53,7 +44,6 @@ type callState struct {
 func newCall(load *Load) *call {
 	c := &call{load: load}
 	c.done = c.finishRequest
-	c.operationPointers = [2]*onelogv1.Operation{&c.operations[0], &c.operations[1]}
 	return c
 }
 
@@ -85,67 +75,6 @@ func (c *call) reserveState() {
 	a.isTouched = a.isTouched || c.kind.isWrite()
 }
 
-// buildRequest fills c.request from c.callState.
-func (c *call) buildRequest() {
-	data, first := &c.load.dataset, &c.operations[0]
-	c.request = onelogv1.Request{Operations: c.operationPointers[:1]}
-	*first = onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_GET}
-	switch c.kind {
-	case changeBalance:
-		c.buildIncrement()
-	case replaceHold:
-		c.value = fillValue(c.value, c.stamp, c.load.holdSize)
-		first.Type, first.Value = onelogv1.OperationType_OPERATION_TYPE_PUT, c.value
-		first.Condition, first.ExpectedVersion = onelogv1.Condition_CONDITION_VERSION, c.hold.version
-		if c.isProbe {
-			first.ExpectedVersion++
-		}
-		fallthrough
-	case readHold:
-		first.Key = data.appendHoldKey(c.keys[0][:0], c.rank, c.hold.number)
-	case createToken:
-		c.buildTokenPut(0)
-	case authorizePayment:
-		c.buildIncrement()
-		c.buildTokenPut(1)
-		tokenKey := c.operations[1].Key
-		c.idempotency = onelogv1.Idempotency{Key: tokenKey[len(tokenKey)-16:], RetentionMs: c.operations[1].TtlMs}
-		c.request.Operations, c.request.Idempotency = c.operationPointers[:2], &c.idempotency
-	case readBalance:
-		first.Key = data.appendBalanceKey(c.keys[0][:0], c.rank)
-	case readRecord:
-		first.Key = data.appendRecordKey(c.keys[0][:0], c.rank, 0)
-	case scanRecords:
-		first.Key = data.appendRecordPrefix(c.keys[0][:0], c.rank)
-		c.scan = onelogv1.ScanRequest{Prefix: first.Key, Limit: uint32(c.load.RecordCount)}
-		c.request.Operations, c.request.Scan = nil, &c.scan
-	}
-	c.key = first.Key
-}
-
-func (c *call) buildIncrement() {
-	operation := &c.operations[0]
-	operation.Type, operation.Delta = onelogv1.OperationType_OPERATION_TYPE_INCREMENT, c.delta
-	operation.Key = c.load.dataset.appendBalanceKey(c.keys[0][:0], c.rank)
-	if c.isProbe {
-		operation.Delta = -overdraft
-	}
-	if operation.Delta < 0 {
-		operation.Min = &c.minBalance
-	}
-}
-
-func (c *call) buildTokenPut(index int) {
-	c.value = fillValue(c.value, c.stamp, c.load.getTokenSize(c.stamp))
-	c.operations[index] = onelogv1.Operation{
-		Type:      onelogv1.OperationType_OPERATION_TYPE_PUT,
-		Key:       c.load.dataset.appendTokenKey(c.keys[index][:0], c.rank, c.stamp),
-		Value:     c.value,
-		TtlMs:     uint64(c.load.TokenTTL.Milliseconds()),
-		Condition: onelogv1.Condition_CONDITION_ABSENT,
-	}
-}
-
 func (p *plan) getTokenSize(stamp uint64) int {
 	if p.weights[authorizePayment] > 0 && p.ValueSize == 0 {
 		return minResponseSize + int(stamp>>16%(maxResponseSize-minResponseSize+1))
@@ -153,7 +82,12 @@ func (p *plan) getTokenSize(stamp uint64) int {
 	return p.tokenSize
 }
 
-func (c *call) submitRequest() { c.driver.Submit(c.ctx, &c.request, c.done) }
+// submitRequest builds the request in buffer, which is free again afterwards.
+func (c *call) submitRequest(buffer *requestBuffer) {
+	buffer.buildRequest(c)
+	c.shard = keyspace.GetShard(keyspace.GetSlot(buffer.getKey()), c.load.target.ShardCount)
+	c.driver.Submit(c.ctx, &buffer.request, c.done)
+}
 
 // finishRequest is the Driver's callback.
 func (c *call) finishRequest(response *onelogv1.Response) {
@@ -165,17 +99,17 @@ func (c *call) finishRequest(response *onelogv1.Response) {
 		return
 	}
 	if err := c.settleAnswer(response, now); err != nil {
-		load.model.addViolation(c.key, err)
+		buffer := new(requestBuffer)
+		buffer.buildRequest(c)
+		load.model.addViolation(buffer.getKey(), err)
 	}
 	load.recorder.addSample(sample{
 		scheduled: c.scheduled,
 		finished:  now,
 		sendDelay: c.sent - c.scheduled,
-		shard:     keyspace.GetShard(keyspace.GetSlot(c.key), load.target.ShardCount),
+		shard:     c.shard,
 		isWrite:   c.kind.isWrite(),
 		result:    result,
 	}, response.Error)
-	generator := c.generator
-	load.calls.Put(c)
-	generator.inFlight.Add(-1)
+	c.generator.releaseCall(c)
 }

@@ -44,10 +44,13 @@ func (c *call) checkOutcome(response *onelogv1.Response) error {
 	if response.Outcome == request.NotApplied || response.Outcome == request.Unknown {
 		return nil
 	}
-	expected, resultCount := request.Applied, len(c.request.Operations)
-	if c.isProbe {
+	expected, resultCount := request.Applied, 1
+	switch {
+	case c.isProbe:
 		expected = request.ConditionFailed
-	} else if c.kind == scanRecords {
+	case c.kind == authorizePayment:
+		resultCount = 2
+	case c.kind == scanRecords:
 		resultCount = c.load.RecordCount
 	}
 	if response.Outcome != expected || len(response.Results) != resultCount {
@@ -163,10 +166,11 @@ func (c *call) settleToken(outcome onelogv1.Outcome, results []*onelogv1.Result,
 
 func (c *call) checkRecords(results []*onelogv1.Result) error {
 	data := &c.load.dataset
+	prefix := data.appendRecordPrefix(newKeyBuffer(), c.rank)
 	for index, result := range results {
 		if c.kind == scanRecords {
-			if key := data.appendRecordKey(c.keys[1][:0], c.rank, index); !bytes.Equal(result.Key, key) {
-				return fmt.Errorf("key %d is %q, expected %q", index, result.Key, key)
+			if key := appendRecordSuffix(prefix, index); !bytes.Equal(result.Key, key) {
+				return fmt.Errorf("key %d is %q, expected %q", index, result.Key, string(key))
 			}
 		}
 		if !matchValue(result.Value, data.getRecordStamp(c.rank, index), c.load.RecordSize) {

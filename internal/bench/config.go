@@ -25,7 +25,7 @@ import (
 // Driver sends requests to a store. *client.Client is one.
 type Driver interface {
 	// Submit calls done exactly once, at the latest soon after ctx ends. It does
-	// not use request after that call. done does not block.
+	// not use request after it returns. done does not block.
 	Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response))
 }
 
@@ -73,10 +73,9 @@ type Config struct {
 
 // The defaults of Config.
 const (
-	DefaultWorkload     = "payments"
-	DefaultTokenTTL     = 2 * time.Minute
-	DefaultTimeout      = 30 * time.Second
-	DefaultSendInterval = 100 * time.Microsecond
+	DefaultWorkload = "payments"
+	DefaultTokenTTL = 2 * time.Minute
+	DefaultTimeout  = 30 * time.Second
 )
 
 const (
@@ -92,6 +91,10 @@ const (
 	minValueSize = 8
 	// generatorRate is the request rate that one generator sustains with slack.
 	generatorRate = 80_000
+	// The bounds of the default SendInterval.
+	minSendInterval, maxSendInterval = 100 * time.Microsecond, time.Millisecond
+	// sendIntervalPerSlot leaves about 3% of the in-flight limit unused at 2 million requests per second.
+	sendIntervalPerSlot = 32 * time.Nanosecond
 )
 
 // AddFlags binds the fields that every load command has to flags.
@@ -109,7 +112,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Timeout, "timeout", DefaultTimeout, "timeout of one request with its retries")
 	flags.IntVar(&c.MaxInFlight, "max-in-flight", 0, fmt.Sprintf("unanswered requests; 0 means %d at saturation, else %d, and fewer for large values", saturationInFlight, openLoopInFlight))
 	flags.IntVar(&c.GeneratorCount, "generators", 0, "goroutines that send requests; 0 chooses by the rate")
-	flags.DurationVar(&c.SendInterval, "send-interval", DefaultSendInterval, "shortest sleep of a generator; it counts as latency")
+	flags.DurationVar(&c.SendInterval, "send-interval", 0, "shortest sleep of a generator, which counts as latency; 0 means 100µs to 1ms, by the load")
 }
 
 // plan is a validated Config, with its defaults and its workload.
@@ -151,7 +154,6 @@ func newPlan(c Config) (plan, error) {
 	}
 	c.TokenTTL = cmp.Or(c.TokenTTL, DefaultTokenTTL)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
-	c.SendInterval = cmp.Or(c.SendInterval, DefaultSendInterval)
 	if c.Progress == nil {
 		c.Progress = io.Discard
 	}
@@ -162,7 +164,18 @@ func newPlan(c Config) (plan, error) {
 	}
 	p.MaxInFlight = cmp.Or(c.MaxInFlight, p.limitInFlight(inFlight))
 	p.GeneratorCount = min(cmp.Or(c.GeneratorCount, min(generatorCount, max(runtime.GOMAXPROCS(0)/2, 1))), p.MaxInFlight)
+	p.SendInterval = cmp.Or(c.SendInterval, p.chooseSendInterval())
 	return p, nil
+}
+
+// chooseSendInterval bounds the wakeups of all generators together, because one
+// costs as much CPU as several requests.
+func (p *plan) chooseSendInterval() time.Duration {
+	interval := time.Duration(p.GeneratorCount) * minSendInterval
+	if p.Rate == 0 {
+		interval = time.Duration(p.MaxInFlight) * sendIntervalPerSlot
+	}
+	return min(max(interval, minSendInterval), maxSendInterval)
 }
 
 // limitInFlight lowers count until the values in flight fit into inFlightBytes.

@@ -15,6 +15,7 @@ import (
 func TestMain(m *testing.M) { devtest.RunMain(m) }
 
 func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, TLS: true})
 	for _, name := range Interfaces {
 		t.Run(name, func(t *testing.T) {

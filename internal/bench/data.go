@@ -51,8 +51,10 @@ func (d *dataset) appendRecordPrefix(key []byte, rank uint32) []byte {
 }
 
 func (d *dataset) appendRecordKey(key []byte, rank uint32, index int) []byte {
-	return appendHex(d.appendRecordPrefix(key, rank), uint64(index), 1)
+	return appendRecordSuffix(d.appendRecordPrefix(key, rank), index)
 }
+
+func appendRecordSuffix(prefix []byte, index int) []byte { return appendHex(prefix, uint64(index), 1) }
 
 func (d *dataset) getRecordStamp(rank uint32, index int) uint64 {
 	return mixBits(d.getAccountNumber(rank)<<8 | uint64(index))

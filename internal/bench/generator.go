@@ -49,10 +49,14 @@ type generator struct {
 	stampSource uint64
 	driverIndex int
 	maxInFlight int64
+	buffer      requestBuffer
+	freeCalls   *call
 
-	_        [64]byte // callbacks write inFlight
+	_        [64]byte // callbacks write the fields below
 	inFlight atomic.Int64
-	_        [64]byte
+	// releasedCalls is a stack, which the generator takes whole.
+	releasedCalls atomic.Pointer[call]
+	_             [64]byte
 }
 
 func newGenerator(ctx context.Context, load *Load, index int) (*generator, error) {
@@ -139,16 +143,38 @@ func (g *generator) sendRequest(kind callKind, scheduled, now time.Duration) {
 		rank = g.ranks.drawRank(g.random)
 	}
 	g.stampSource++
-	c := load.calls.Get().(*call)
+	c := g.acquireCall()
 	c.callState = callState{
 		generator: g, ctx: g.deadlines.getContext(now), driver: load.target.Drivers[g.driverIndex],
 		kind: kind, rank: rank, stamp: mixBits(g.stampSource), scheduled: scheduled, sent: now,
 	}
 	c.reserveState()
-	c.buildRequest()
 	if g.driverIndex++; g.driverIndex == len(load.target.Drivers) {
 		g.driverIndex = 0
 	}
 	g.inFlight.Add(1)
-	c.submitRequest()
+	c.submitRequest(&g.buffer)
+}
+
+// acquireCall returns an unused call. A sync.Pool would take it from another
+// processor's list each time, because callbacks release on other processors.
+func (g *generator) acquireCall() *call {
+	if g.freeCalls == nil {
+		if g.freeCalls = g.releasedCalls.Swap(nil); g.freeCalls == nil {
+			return newCall(g.load)
+		}
+	}
+	c := g.freeCalls
+	g.freeCalls = c.nextFree
+	return c
+}
+
+// releaseCall ends the use of c. Any goroutine may call it.
+func (g *generator) releaseCall(c *call) {
+	for {
+		if c.nextFree = g.releasedCalls.Load(); g.releasedCalls.CompareAndSwap(c.nextFree, c) {
+			g.inFlight.Add(-1)
+			return
+		}
+	}
 }

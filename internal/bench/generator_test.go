@@ -79,14 +79,14 @@ func BenchmarkGenerator(b *testing.B) {
 	for rank := range load.model.accounts {
 		load.model.accounts[rank].credited = initialBalance
 	}
-	driver.call = newCall(load)
-	load.calls.New = func() any { return driver.call }
 	load.recorder, err = newRecorder(1500, nil)
 	require.NoError(b, err)
 	load.BeginPhase(b.Context(), "measure")
 	g, err := newGenerator(b.Context(), load, 0)
 	require.NoError(b, err)
 	defer g.sleeper.closeTimer()
+	driver.call = newCall(load)
+	g.freeCalls = driver.call
 	for index := 0; b.Loop(); index++ {
 		g.sendRequest(g.drawKind(), load.recorder.phases[0].start, 0)
 		if index%20000 == 0 {

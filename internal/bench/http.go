@@ -48,8 +48,7 @@ func sendHTTP(ctx context.Context, transport http.RoundTripper, origin string, m
 		header.Set("Idempotency-Retention", fmt.Sprintf("%dms", identity.RetentionMs))
 	}
 	method, path, body := encodeHTTP(message, header)
-	// The transport may read the body after it has returned a response.
-	httpRequest, err := http.NewRequestWithContext(ctx, method, origin+path, bytes.NewReader(bytes.Clone(body)))
+	httpRequest, err := http.NewRequestWithContext(ctx, method, origin+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,6 @@ type Load struct {
 	dataset  dataset
 	model    model
 	recorder *recorder
-	calls    sync.Pool
 	origin   time.Time
 
 	rateBits atomic.Uint64
@@ -83,7 +82,6 @@ func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
 		return nil, err
 	}
 	l.model.accounts = make([]account, p.KeyCount)
-	l.calls.New = func() any { return newCall(l) }
 	l.SetRate(p.Rate)
 	if err := l.preloadAccounts(ctx); err != nil {
 		return nil, err

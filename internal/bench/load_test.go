@@ -25,6 +25,8 @@ func startRequests(t *testing.T, store *memoryStore, config Config, requestCount
 	if config.MaxInFlight == 0 {
 		config.MaxInFlight = 512
 	}
+	// With one request in flight, the default would be a sleep of 100 µs for each.
+	config.SendInterval = time.Nanosecond
 	load, err := Prepare(t.Context(), config, store.getTarget())
 	require.NoError(t, err)
 	t.Cleanup(load.Close)
@@ -171,6 +173,7 @@ func TestLoad_FailsVerificationAfterOneWrongAnswer(t *testing.T) {
 }
 
 func TestLoad_FailsVerificationWhenStoreIgnoresConditions(t *testing.T) {
+	t.Parallel()
 	for name, removeCondition := range map[string]func(*onelogv1.Operation){
 		"bound":   func(operation *onelogv1.Operation) { operation.Min = nil },
 		"version": func(operation *onelogv1.Operation) { operation.Condition = onelogv1.Condition_CONDITION_NONE },
@@ -198,6 +201,7 @@ func TestLoad_FailsVerificationWhenRepeatExecutesAgain(t *testing.T) {
 }
 
 func TestLoad_ChecksExpiryOfTokens(t *testing.T) {
+	t.Parallel()
 	for _, ignoresTTL := range []bool{false, true} {
 		store := newMemoryStore(t)
 		load := startRequests(t, store, Config{KeyCount: 10, TokenTTL: time.Millisecond}, 1000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {

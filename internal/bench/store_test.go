@@ -68,6 +68,7 @@ func (s *memoryStore) setFault(fault storeFault) {
 }
 
 func (s *memoryStore) Submit(_ context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	message = message.CloneVT()
 	s.queue <- func() {
 		var response *onelogv1.Response
 		s.mutex.Lock()

@@ -139,12 +139,11 @@ func (l *Load) verifyRepeats(ctx context.Context, result *Verification) error {
 	ctx, cancel := context.WithTimeout(ctx, l.TokenTTL/2-expiryMargin)
 	defer cancel()
 	return l.runBatch(ctx, "repeat authorizations", len(recent), func(index int) batchItem {
-		t, c := &recent[index], newCall(l)
-		c.callState = callState{kind: authorizePayment, rank: t.rank, stamp: t.stamp, delta: -getAmount(t.stamp)}
-		c.buildRequest()
-		return batchItem{&c.request, func(results []*onelogv1.Result) {
+		t, buffer := &recent[index], new(requestBuffer)
+		buffer.buildRequest(&call{load: l, callState: callState{kind: authorizePayment, rank: t.rank, stamp: t.stamp, delta: -getAmount(t.stamp)}})
+		return batchItem{&buffer.request, func(results []*onelogv1.Result) {
 			if results[0].Counter != t.balance || results[1].Version != t.version {
-				l.model.addViolation(c.key, fmt.Errorf("repeat returned balance %d and version %d, expected %d and %d",
+				l.model.addViolation(buffer.getKey(), fmt.Errorf("repeat returned balance %d and version %d, expected %d and %d",
 					results[0].Counter, results[1].Version, t.balance, t.version))
 			}
 		}}

@@ -44,7 +44,7 @@ func NewWorkerDriver(workerCount int, execute Execute) *WorkerDriver {
 // Submit implements Driver.
 func (d *WorkerDriver) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
 	select {
-	case d.tasks <- workerTask{ctx, message, done}:
+	case d.tasks <- workerTask{ctx, message.CloneVT(), done}:
 	default:
 		done(request.NewRefusal(0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "%d requests wait for a worker", cap(d.tasks))))
 	}
