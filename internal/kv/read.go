@@ -3,13 +3,20 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/memtable"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const defaultScanLimit = 100
+const (
+	defaultScanLimit = 100
+	// A page allocates at least minSlabCount results at once, and the keys and
+	// values of at most maxSlabBytes, unless one record is larger.
+	minSlabCount = 8
+	maxSlabBytes = 32 << 10
+)
 
 // ReadStatus tells what a read lacks.
 type ReadStatus uint8
@@ -108,6 +115,7 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime, now uint64) (*onelogv1.
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
 	status, pageBytes := ReadDone, 0
 	var decodeError error
+	var slab resultSlab
 	err := view.Walk(t.getReadTime(shardTime, now), func(key, encoded []byte) bool {
 		var record keyspace.Record
 		if record, decodeError = keyspace.DecodeRecord(encoded); decodeError != nil {
@@ -123,16 +131,39 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime, now uint64) (*onelogv1.
 		if response.More = len(response.Results) == limit || pageBytes > maxResultBytes; response.More {
 			return false
 		}
-		response.Results = append(response.Results, &onelogv1.Result{
-			Key:         bytes.Clone(key[keyspace.PrefixSize:]),
-			Value:       bytes.Clone(record.Value),
-			Version:     record.Version,
-			ExpiresAtMs: record.ExpiresAt,
-		})
+		slab.addResult(response, key[keyspace.PrefixSize:], record, limit)
 		return true
 	})
 	if err == nil {
 		err = decodeError
 	}
 	return response, status, err
+}
+
+// resultSlab is the unused memory of a page's allocations, which double in size.
+type resultSlab struct {
+	results []onelogv1.Result
+	data    []byte
+}
+
+// addResult appends a copy of a record to response, which has fewer than limit results.
+func (s *resultSlab) addResult(response *onelogv1.Response, key []byte, record keyspace.Record, limit int) {
+	if count := len(response.Results); len(s.results) == 0 {
+		s.results = make([]onelogv1.Result, min(count+minSlabCount, limit-count))
+		response.Results = slices.Grow(response.Results, len(s.results))
+	}
+	if size := len(key) + len(record.Value); len(s.data) < size {
+		s.data = make([]byte, max(size, min(size*len(s.results), maxSlabBytes)))
+	}
+	result := &s.results[0]
+	result.Key, result.Value = s.copyBytes(key), s.copyBytes(record.Value)
+	result.Version, result.ExpiresAtMs = record.Version, record.ExpiresAt
+	s.results, response.Results = s.results[1:], append(response.Results, result)
+}
+
+func (s *resultSlab) copyBytes(source []byte) []byte {
+	size := copy(s.data, source)
+	copied := s.data[:size:size]
+	s.data = s.data[size:]
+	return copied
 }
