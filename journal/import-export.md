@@ -43,6 +43,18 @@ The client retries requests independently, so two puts of one key can swap. 64 l
 
 A checkpoint holds the length and a checksum of the durable prefix. A resume reads the prefix again instead of seeking. That works for pipes, and detects a replaced file.
 
+## Overload that the commands cause themselves
+
+A bulk read of the load generator once [got no answer for 2 minutes](data-size.md#a-failed-run). `export` and `backup` do not share that path: they stream snapshots. Reading their code for the same kind of failure found three, each reproduced in simulated time.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `export` into a slow consumer failed with "no reachable leader" | A node ends a stream that is blocked for 10 s. The export resumed, but each break counted toward the five passes of its search for a leader. | A stream that delivered a new record restarts the search. |
+| During an export, a checksum waited for a whole shard; a repair's snapshot needs the same slot | Four streams per node took all four send slots. The limit also counted preferred leaders, so more streams met on one node after a failover. | At most three streams per address. |
+| `import` failed although the cluster accepted its writes | The 2 minutes counted per lane, and lanes compete: one with success retries after 10 ms, one without after 500 ms. The test uses a store that prefers other lanes. | Any lane's success restarts the 2 minutes. A dead shard still ends the import, because the other lanes stop a few chunks later. |
+
+A resumed stream reads the shard from its start again. The export figures below are from before the limit of three.
+
 ## Measurements
 
 3,000,000 records with 100-byte random values, a new `dev` cluster per run, 5 replicas, on a 32-core host that other jobs kept at a load average of 20 to 40. The noise is as large as most differences.

@@ -32,7 +32,7 @@ func Create(ctx context.Context, client *cluster.Client, directory Directory, on
 	getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
 	err := cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getLeader, 1, onProgress, func(ctx context.Context, shardID uint32) error {
 		return client.CallLeader(ctx, shardID, func(address string) error {
-			return readShard(ctx, client.GetNode(address), &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) (err error) {
+			return readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) (err error) {
 				manifest.Shards[shardID-1], err = writeShardFile(ctx, directory, shardID, receive)
 				return err
 			})

@@ -183,8 +183,8 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 	case SourceBackup:
 		source = *r.backup
 	case SourceReplica:
-		node, request := client.GetNode(r.survey.GetAddress(shard.SourceNodeID)), &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true}
-		if err := readShard(ctx, node, request, func(receive receiveFunc) error {
+		address, request := r.survey.GetAddress(shard.SourceNodeID), &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true}
+		if err := readShard(ctx, client, address, request, func(receive receiveFunc) error {
 			_, err := writeShardFile(ctx, source, shard.ShardID, receive)
 			return err
 		}); err != nil {

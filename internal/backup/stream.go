@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,10 @@ import (
 
 // stallTimeout bounds the wait for one message of a snapshot stream.
 const stallTimeout = 2 * time.Minute
+
+// errBrokenAfterProgress restarts the search for a leader with a new deadline. A
+// node ends a stream whose consumer stalls, which is no sign of a missing leader.
+var errBrokenAfterProgress = errors.New("the stream broke after it had delivered new records")
 
 // receiveFunc returns the next chunk of a snapshot, or io.EOF.
 type receiveFunc = func() (*nodev1.SnapshotChunk, error)
@@ -44,30 +49,50 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 		}
 		return markPermanent(err)
 	}
-	return client.CallLeader(ctx, shardID, func(address string) error {
-		return readShard(ctx, client.GetNode(address), &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) error {
-			var state *nodev1.AppliedState
-			_, err := snapshot.Read(ctx, func() (*nodev1.SnapshotChunk, error) {
-				// Read has verified the previous chunk before it asks for the next.
-				if state != nil {
-					if err := visitCounter(state.LastVersion); err != nil {
-						return nil, markPermanent(err)
-					}
-				}
-				chunk, err := receive()
-				state = chunk.GetState()
-				return chunk, err
-			}, nil, add)
+	for {
+		err := client.CallLeader(ctx, shardID, func(address string) error {
+			startKey := string(lastKey)
+			err := readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) error {
+				_, err := snapshot.Read(ctx, observeCounter(receive, visitCounter), nil, add)
+				return err
+			})
+			if _, isPermanent := errors.AsType[cluster.PermanentError](err); err != nil && !isPermanent && string(lastKey) != startKey {
+				return markPermanent(errBrokenAfterProgress)
+			}
 			return err
 		})
-	})
+		if !errors.Is(err, errBrokenAfterProgress) {
+			return err
+		}
+	}
+}
+
+// observeCounter passes a snapshot's highest version to visitCounter when the
+// second chunk is requested, by which time the first has been verified.
+func observeCounter(receive receiveFunc, visitCounter func(lastVersion uint64) error) receiveFunc {
+	var state *nodev1.AppliedState
+	return func() (*nodev1.SnapshotChunk, error) {
+		if state != nil {
+			if err := visitCounter(state.LastVersion); err != nil {
+				return nil, markPermanent(err)
+			}
+		}
+		chunk, err := receive()
+		state = chunk.GetState()
+		return chunk, err
+	}
 }
 
 // readShard passes one ReadShard stream to consume.
-func readShard(ctx context.Context, node nodev1.NodeClient, request *nodev1.ShardRequest, consume func(receiveFunc) error) error {
+func readShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, consume func(receiveFunc) error) error {
+	slots := client.GetReadSlots(address)
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := node.ReadShard(ctx, request)
+	stream, err := client.GetNode(address).ReadShard(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ const (
 	// blockSize is the amount of one shard's lines that is written at once.
 	blockSize = 64 << 10
 	// shardsPerNode interleaves many shards, which an import then writes concurrently.
-	shardsPerNode = 4
+	shardsPerNode = cluster.MaxReadsPerNode
 )
 
 // ExportSummary counts what Export has written.

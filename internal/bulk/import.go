@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -62,12 +64,14 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.
 	go readChunks(ctx, input, options.Start, chunks)
 
+	var progressTime atomic.Pointer[time.Time]
+	progressTime.Store(new(time.Now()))
 	var lanes [laneCount]chan laneJob
 	for index := range lanes {
 		lanes[index] = make(chan laneJob, pipelineDepth+1)
-		group.Go(func() error { return runLane(ctx, newLane(options), lanes[index]) })
+		group.Go(func() error { return runLane(ctx, newLane(options, &progressTime), lanes[index]) })
 	}
-	group.Go(func() error { return dispatchChunks(ctx, options, chunks, &lanes, pending) })
+	group.Go(func() error { return dispatchChunks(ctx, newLane(options, &progressTime), chunks, &lanes, pending) })
 	summary := ImportSummary{SkippedLineCount: options.Start.LineCount}
 	group.Go(func() error { return confirmChunks(ctx, pending, options.OnProgress, &summary) })
 	err := group.Wait()
@@ -94,7 +98,7 @@ func readChunks(ctx context.Context, input io.Reader, start Position, chunks cha
 }
 
 // dispatchChunks passes the chunks to the lanes in order, up to the first with an error.
-func dispatchChunks(ctx context.Context, options ImportOptions, chunks <-chan *chunk, lanes *[laneCount]chan laneJob, pending chan<- pendingChunk) error {
+func dispatchChunks(ctx context.Context, counterWriter *lane, chunks <-chan *chunk, lanes *[laneCount]chan laneJob, pending chan<- pendingChunk) error {
 	defer func() {
 		close(pending)
 		for _, jobs := range lanes {
@@ -108,8 +112,8 @@ func dispatchChunks(ctx context.Context, options ImportOptions, chunks <-chan *c
 		}
 		<-next.decoded
 		// The counter precedes the records, because some of them may get new versions.
-		if next.counter.versionCounter != 0 && options.Store != nil {
-			if err := newLane(options).raiseCounters(ctx, next.counter, options.ShardCount); err != nil {
+		if next.counter.versionCounter != 0 && counterWriter.store != nil {
+			if err := counterWriter.raiseCounters(ctx, next.counter); err != nil {
 				return err
 			}
 		}

@@ -96,6 +96,39 @@ func TestImport_FailsWhenAllWritesAreRefused(t *testing.T) {
 	})
 }
 
+// pacedStore accepts one write per second, and those of starvedKey only after
+// expectedCount others. A lane with many records excludes other lanes like that.
+type pacedStore struct {
+	*mapStore
+	starvedKey    string
+	expectedCount int
+	nextTime      time.Time
+}
+
+func (s *pacedStore) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	s.mutex.Lock()
+	isAdmitted := !time.Now().Before(s.nextTime) && (string(message.Operations[0].Key) != s.starvedKey || len(s.values) == s.expectedCount)
+	if isAdmitted {
+		s.nextTime = time.Now().Add(time.Second)
+	}
+	s.mutex.Unlock()
+	if isAdmitted {
+		s.mapStore.Submit(ctx, message, done)
+	} else {
+		newMapStore(100).Submit(ctx, message, done)
+	}
+}
+
+func TestImport_WaitsWhileItsOtherLanesUseAllCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lines, expected := buildLines(400, 400)
+		store := &pacedStore{mapStore: newMapStore(0), starvedKey: "key0", expectedCount: len(lines) - 1}
+		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store})
+		require.NoError(t, err)
+		require.Equal(t, expected, store.values)
+	})
+}
+
 func TestImport_StopsExactlyAtAnInvalidLineAndResumes(t *testing.T) {
 	const lineCount, invalidIndex = 3 * chunkLineCount, chunkLineCount + 10
 	lines, expected := buildLines(lineCount, lineCount)

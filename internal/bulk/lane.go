@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/client"
@@ -22,7 +23,7 @@ const (
 
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
-	// refusalTimeout bounds the retries of a batch of which nothing is accepted.
+	// refusalTimeout bounds the retries while no write of any lane is accepted.
 	refusalTimeout = 2 * time.Minute
 )
 
@@ -34,8 +35,12 @@ type Store interface {
 // lane writes the records of one slot range, one batch at a time. Retries reorder
 // concurrent requests, so a key is never in flight twice: its last line wins.
 type lane struct {
-	store   Store
-	request putRequest
+	store      Store
+	shardCount uint32
+	request    putRequest
+	// progressTime is when a write was last accepted. All lanes share it, because
+	// they compete for the same capacity.
+	progressTime *atomic.Pointer[time.Time]
 	// lastLines is scratch space: the last line of each key of a batch.
 	lastLines map[recordID]uint64
 	// newVersionCount counts the written records that did not keep their version.
@@ -46,17 +51,17 @@ type recordID struct{ key, idempotencyKey string }
 
 func (r *record) getID() recordID { return recordID{string(r.key), string(r.idempotencyKey)} }
 
-func newLane(options ImportOptions) *lane {
-	return &lane{store: options.Store, request: newPutRequest(options.ID), lastLines: map[recordID]uint64{}}
+func newLane(options ImportOptions, progressTime *atomic.Pointer[time.Time]) *lane {
+	return &lane{store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.ID), progressTime: progressTime, lastLines: map[recordID]uint64{}}
 }
 
 // raiseCounters writes a version_counter line to every shard. A request is
 // routed by its key, so this searches for a key of each shard.
-func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord, shardCount uint32) error {
-	records := make([]numberedRecord, shardCount)
-	for candidate, missingCount := int64(0), shardCount; missingCount > 0; candidate++ {
+func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error {
+	records := make([]numberedRecord, l.shardCount)
+	for candidate, missingCount := int64(0), l.shardCount; missingCount > 0; candidate++ {
 		counter.key = strconv.AppendInt(nil, candidate, 10)
-		if target := &records[keyspace.GetShard(keyspace.GetSlot(counter.key), shardCount)-1]; target.key == nil {
+		if target := &records[keyspace.GetShard(keyspace.GetSlot(counter.key), l.shardCount)-1]; target.key == nil {
 			*target = counter
 			missingCount--
 		}
@@ -87,16 +92,21 @@ func (l *lane) removeSuperseded(batch []numberedRecord) []numberedRecord {
 
 // writeBatch repeats refused writes, so that an import slows to the cluster's pace.
 func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
-	delay, progressTime := minRetryDelay, time.Now()
+	delay, startTime := minRetryDelay, time.Now()
 	for {
-		refused := batch[:0]
-		for index, response := range l.submitBatch(ctx, batch) {
+		refused, responses := batch[:0], l.submitBatch(ctx, batch)
+		if slices.ContainsFunc(responses, func(response *onelogv1.Response) bool { return response.Outcome == request.Applied }) {
+			delay = minRetryDelay
+			l.progressTime.Store(new(time.Now()))
+		}
+		mayRetry := min(time.Since(startTime), time.Since(*l.progressTime.Load())) < refusalTimeout
+		for index, response := range responses {
 			switch {
 			case response.Outcome == request.Applied:
 				if version := batch[index].version; version != 0 && batch[index].idempotencyKey == nil && response.Results[0].Version != version {
 					l.newVersionCount++
 				}
-			case response.Outcome == request.NotApplied && request.IsTransient(response) && time.Since(progressTime) < refusalTimeout:
+			case response.Outcome == request.NotApplied && request.IsTransient(response) && mayRetry:
 				refused = append(refused, batch[index])
 			default:
 				return &LineError{batch[index].lineNumber, client.GetError(response)}
@@ -104,9 +114,6 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 		}
 		if len(refused) == 0 {
 			return nil
-		}
-		if len(refused) < len(batch) {
-			delay, progressTime = minRetryDelay, time.Now()
 		}
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return err

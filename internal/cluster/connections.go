@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -17,6 +18,9 @@ const (
 	statusTimeout = 3 * time.Second
 	// changeTimeout bounds one call that writes to a node's disk or to a shard.
 	changeTimeout = 30 * time.Second
+	// MaxReadsPerNode bounds the ReadShard streams from one node. It leaves one of
+	// the node's four send slots to repairs, and no stream times out behind others.
+	MaxReadsPerNode = 3
 )
 
 // DialFunc opens a lazy connection to a node's client address.
@@ -28,11 +32,12 @@ type Connections struct {
 	dial      DialFunc
 	mutex     sync.Mutex
 	byAddress map[string]*grpc.ClientConn // nil after Close
+	readSlots map[string]*semaphore.Weighted
 }
 
 // NewConnections returns an empty set of connections.
 func NewConnections(dial DialFunc) *Connections {
-	return &Connections{dial: dial, byAddress: make(map[string]*grpc.ClientConn)}
+	return &Connections{dial: dial, byAddress: make(map[string]*grpc.ClientConn), readSlots: make(map[string]*semaphore.Weighted)}
 }
 
 // Close closes all connections.
@@ -49,6 +54,16 @@ func (c *Connections) Close() {
 // GetNode returns a client of the Node service at address.
 func (c *Connections) GetNode(address string) nodev1.NodeClient {
 	return nodev1.NewNodeClient(addressConnection{c, address})
+}
+
+// GetReadSlots returns the semaphore that a ReadShard stream from address must hold.
+func (c *Connections) GetReadSlots(address string) *semaphore.Weighted {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.readSlots[address] == nil {
+		c.readSlots[address] = semaphore.NewWeighted(MaxReadsPerNode)
+	}
+	return c.readSlots[address]
 }
 
 func (c *Connections) getConnection(address string) (*grpc.ClientConn, error) {
