@@ -15,7 +15,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Build a new cluster from a backup",
 		Long: `Verify a whole backup, then build a new cluster from it, in place of init.
 The nodes at the given client addresses (default: --endpoints) must be running and empty.
-Their number may differ from the old cluster's; the shard count is that of the backup.`,
+Their number may differ from the old cluster's; the shard count is that of the backup.
+After an interruption, the same command resumes.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addClientFlags(command)

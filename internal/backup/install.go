@@ -33,6 +33,8 @@ type installation struct {
 	// source is not read for the metadata group, which starts empty and takes
 	// its plan from the topology.
 	source Directory
+	// versionGap is added to the source's highest version.
+	versionGap uint64
 }
 
 // createMembership returns voters on the nodes, with IDs from firstID.
@@ -46,11 +48,11 @@ func createMembership(topology *nodev1.Topology, nodeIDs []uint32, firstID uint6
 	return membership
 }
 
-// installShard installs all members. Each has a stream of its own, because one stream to
+// installMembers installs members of the membership. Each has a stream of its own, because one stream to
 // all would hold one node's admission while it waits for another's.
-func (i installation) installShard(ctx context.Context) error {
-	return cluster.RunAll(len(i.membership.Members), func(index int) error {
-		member := i.membership.Members[index]
+func (i installation) installMembers(ctx context.Context, members []*nodev1.Member) error {
+	return cluster.RunAll(len(members), func(index int) error {
+		member := members[index]
 		node := i.connections.GetNode(planner.FindNode(i.topology, member.NodeId).ClientAddress)
 		for attempt := 1; ; attempt++ {
 			err := i.sendSnapshot(ctx, node, member)
@@ -119,7 +121,7 @@ func (i installation) writeSnapshot(ctx context.Context, send func(*nodev1.Snaps
 		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
 			state.Membership = i.membership
 			// Lost writes may have deleted keys, so the fence is no longer valid.
-			state.LastVersion, state.ImportFence = state.LastVersion+VersionGap, nil
+			state.LastVersion, state.ImportFence = state.LastVersion+i.versionGap, nil
 		}, send)
 	})
 }

@@ -8,6 +8,7 @@
 package backup
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,20 @@ type Manifest struct {
 	EndTime   time.Time `json:"end_time"`
 	// Shards[i] describes shard i+1.
 	Shards []ShardFile `json:"shards"`
+}
+
+// computeDigest identifies the backup wherever it is stored.
+func (m *Manifest) computeDigest() ([]byte, error) {
+	payload, err := json.Marshal(m)
+	digest := sha256.Sum256(payload)
+	return digest[:], err
+}
+
+// computeVersionGap adds the backup's age in microseconds to VersionGap. A shard
+// takes fewer writes than that, so a later use of the backup starts above the
+// versions that were assigned after an earlier use.
+func (m *Manifest) computeVersionGap() uint64 {
+	return VersionGap + uint64(max(time.Since(m.StartTime).Microseconds(), 0))
 }
 
 // ShardFile describes the snapshot of one shard.

@@ -39,7 +39,7 @@ type ShardRecovery struct {
 	// NodeIDs are the voters of the new membership.
 	NodeIDs []uint32 `json:"node_ids"`
 
-	firstReplicaID uint64
+	firstReplicaID, versionGap uint64
 }
 
 // Recovery gives new memberships to shards that lost their majority for good.
@@ -78,7 +78,7 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uin
 		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
 			return nil, err
 		}
-		shard := ShardRecovery{ShardID: shardID, NodeIDs: chooseNodes(survey, shardID)}
+		shard := ShardRecovery{ShardID: shardID, NodeIDs: chooseNodes(survey, shardID), versionGap: VersionGap}
 		// The time covers a shard whose memberships have all been lost.
 		shard.firstReplicaID = max(max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId())+membershipGap, uint64(time.Now().Unix()))
 		switch {
@@ -95,7 +95,7 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uin
 			if err := verifyShardFile(ctx, *backup, manifest.Shards[shardID-1]); err != nil {
 				return nil, err
 			}
-			shard.Source, shard.Index = SourceBackup, manifest.Shards[shardID-1].Index
+			shard.Source, shard.Index, shard.versionGap = SourceBackup, manifest.Shards[shardID-1].Index, manifest.computeVersionGap()
 		}
 		recovery.Shards = append(recovery.Shards, shard)
 	}
@@ -192,5 +192,6 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 		}
 		defer func() { _ = source.FS.Remove(source.getShardPath(shard.ShardID)) }()
 	}
-	return installation{client.Connections, topology, shard.ShardID, createMembership(topology, shard.NodeIDs, shard.firstReplicaID), source}.installShard(ctx)
+	membership := createMembership(topology, shard.NodeIDs, shard.firstReplicaID)
+	return installation{client.Connections, topology, shard.ShardID, membership, source, shard.versionGap}.installMembers(ctx, membership.Members)
 }

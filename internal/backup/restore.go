@@ -3,9 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -24,28 +27,83 @@ type RestoreOptions struct {
 
 // Restore verifies a whole backup, and only then builds a new cluster from it.
 // The metadata group comes last, so no controller runs until all data is in place.
+//
+// It resumes an interrupted restore of the same backup into the same nodes. It
+// only creates replicas that a store never had, so it overwrites nothing.
 func Restore(ctx context.Context, directory Directory, options RestoreOptions) (*nodev1.Topology, error) {
 	manifest, err := Verify(ctx, directory, options.OnVerify)
 	if err != nil {
 		return nil, err
 	}
+	digest, err := manifest.computeDigest()
+	if err != nil {
+		return nil, err
+	}
 	options.Cluster.ShardCount = len(manifest.Shards)
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, manifest.ReplicaCount)
-	topology, err := cluster.CreateEmpty(ctx, options.Cluster)
+	topology, err := cluster.CreateEmpty(ctx, options.Cluster, &nodev1.Restore{ManifestDigest: digest, VersionGap: manifest.computeVersionGap()})
 	if err != nil {
 		return nil, err
 	}
 	connections := cluster.NewConnections(options.Cluster.Dial)
 	defer connections.Close()
+	missing, err := findMissingMembers(topology, cluster.TakeSurvey(ctx, connections, topology))
+	if err != nil {
+		return nil, err
+	}
 	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds }
 	install := func(ctx context.Context, shardID uint32) error {
-		return installation{connections, topology, shardID, createMembership(topology, getNodeIDs(shardID), 1), directory}.installShard(ctx)
+		membership := createMembership(topology, getNodeIDs(shardID), 1)
+		return installation{connections, topology, shardID, membership, directory, topology.Restore.VersionGap}.installMembers(ctx, missing[shardID])
 	}
 	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, installsPerNode, options.OnInstall, install); err == nil {
 		err = install(ctx, keyspace.MetadataShard)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("restore is incomplete; stop the new nodes, delete their data directories and repeat it: %w", err)
+		return nil, fmt.Errorf("restore is incomplete; the same command resumes it: %w", err)
 	}
 	return topology, nil
+}
+
+// findMissingMembers returns, by shard ID, the members that remain to be installed.
+// It omits those whose store is lost, which the controller replaces afterwards.
+func findMissingMembers(topology *nodev1.Topology, survey *cluster.Survey) (map[uint32][]*nodev1.Member, error) {
+	if survey.Topology.Version != topology.Version {
+		return nil, cluster.ErrAlreadyRestored
+	}
+	for _, descriptor := range topology.Nodes {
+		err := survey.Failures[descriptor.Id]
+		if survey.Statuses[descriptor.Id].GetState() == nodev1.NodeStatus_STATE_STARTING {
+			err = errors.New("node is starting")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("restore is incomplete; the same command resumes it: node %d at %s: %w", descriptor.Id, descriptor.ClientAddress, err)
+		}
+	}
+	hasStore := func(member *nodev1.Member) bool {
+		return planner.IsServing(planner.FindNode(topology, member.NodeId), survey.Statuses[member.NodeId])
+	}
+	// A replica of the metadata group proves that the data shards were complete, so
+	// a controller may have changed their members.
+	shards := topology.Shards
+	if len(survey.Shards[keyspace.MetadataShard].Replicas) > 0 {
+		shards = shards[:keyspace.MetadataShard+1]
+	}
+	missing := make(map[uint32][]*nodev1.Member)
+	for index, placement := range shards {
+		shardID, membership := uint32(index), createMembership(topology, placement.NodeIds, 1)
+		if !planner.HasMajority(membership, hasStore) {
+			return nil, fmt.Errorf("restore cannot resume: most of the nodes %v of shard %d have lost their store; restore into empty nodes", placement.NodeIds, shardID)
+		}
+		for _, member := range membership.Members {
+			isInstalled := slices.ContainsFunc(survey.Shards[shardID].Replicas, func(replica planner.Replica) bool { return replica.NodeID == member.NodeId })
+			if hasStore(member) && !isInstalled {
+				missing[shardID] = append(missing[shardID], member)
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return nil, cluster.ErrAlreadyRestored
+	}
+	return missing, nil
 }

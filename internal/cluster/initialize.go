@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,17 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// startTimeout bounds the wait for a node that has just been started.
-const startTimeout = 10 * time.Second
+const (
+	// startTimeout bounds the wait for a node that has just been started.
+	startTimeout = 10 * time.Second
+	// restoreVersion is the version of the topology that CreateEmpty creates. It keeps
+	// Initialize from completing an interrupted restore with empty shards.
+	restoreVersion = planner.BootstrapVersion + 1
+)
+
+// ErrAlreadyRestored means that the nodes form a cluster whose restore from the
+// same backup is complete. It may have accepted writes since.
+var ErrAlreadyRestored = errors.New("the restore of this backup into these nodes is already complete; nothing was changed")
 
 // ErrAlreadyInitialized means that a node given to Initialize or CreateEmpty
 // already belongs to a cluster.
@@ -46,16 +56,21 @@ func (o InitOptions) getPlacementOptions() placement.Options {
 // A store ID is used for one Join only, so an empty node that still has the
 // store ID of the first topology has never voted, and may be bootstrapped.
 func Initialize(ctx context.Context, options InitOptions) (*nodev1.Topology, error) {
-	return createCluster(ctx, options, true)
+	return createCluster(ctx, options, nil)
 }
 
 // CreateEmpty creates a cluster of empty nodes without any replica. The caller
 // installs every shard, and the metadata group last.
-func CreateEmpty(ctx context.Context, options InitOptions) (*nodev1.Topology, error) {
-	return createCluster(ctx, options, false)
+//
+// If an earlier call with the same manifest digest created the cluster, it
+// completes that call and returns its topology, with its Restore.
+func CreateEmpty(ctx context.Context, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
+	return createCluster(ctx, options, restore)
 }
 
-func createCluster(ctx context.Context, options InitOptions, bootstrap bool) (*nodev1.Topology, error) {
+// createCluster bootstraps empty replicas if restore is nil.
+func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
+	bootstrap := restore == nil
 	if err := options.getPlacementOptions().Validate(len(options.Addresses)); err != nil {
 		return nil, err
 	}
@@ -68,11 +83,11 @@ func createCluster(ctx context.Context, options InitOptions, bootstrap bool) (*n
 	var topology *nodev1.Topology
 	switch joined := slices.IndexFunc(statuses, func(s *nodev1.NodeStatus) bool { return !isEmpty(s) }); {
 	case joined < 0:
-		topology, err = createTopology(statuses, options, bootstrap)
+		topology, err = createTopology(statuses, options, restore)
 	case bootstrap:
 		topology, err = loadInterruptedTopology(ctx, connections, statuses, joined, options)
 	default:
-		err = fmt.Errorf("node at %s is not empty: %w", options.Addresses[joined], ErrAlreadyInitialized)
+		topology, err = loadRestoreTopology(ctx, connections, statuses, joined, options, restore)
 	}
 	if err != nil {
 		return nil, err
@@ -100,7 +115,7 @@ func createCluster(ctx context.Context, options InitOptions, bootstrap bool) (*n
 	return topology, nil
 }
 
-func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, bootstrap bool) (*nodev1.Topology, error) {
+func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
 	topology := &nodev1.Topology{
 		ClusterId:    rand.Uint64() | 1,
 		ClusterName:  statuses[0].ClusterName,
@@ -108,8 +123,8 @@ func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, bootstra
 		ReplicaCount: uint32(options.ReplicaCount),
 		NextNodeId:   uint32(len(statuses)) + 1,
 	}
-	if !bootstrap {
-		topology.Version++ // Initialize must not complete an interrupted restore with empty shards.
+	if restore != nil {
+		topology.Version, topology.Restore = restoreVersion, restore
 	}
 	for index, nodeStatus := range statuses {
 		descriptor := nodeStatus.Node.CloneVT()
@@ -152,6 +167,41 @@ func loadInterruptedTopology(ctx context.Context, connections *Connections, stat
 	if len(topology.Shards)-1 != options.ShardCount || int(topology.ReplicaCount) != options.ReplicaCount {
 		return nil, fmt.Errorf("an interrupted init used shard count %d and replica count %d, not %d and %d",
 			len(topology.Shards)-1, topology.ReplicaCount, options.ShardCount, options.ReplicaCount)
+	}
+	return topology, nil
+}
+
+// loadRestoreTopology returns the topology that statuses[joined] has, if a restore
+// of the same backup with the same options created it, and no controller changed it.
+func loadRestoreTopology(ctx context.Context, connections *Connections, statuses []*nodev1.NodeStatus, joined int, options InitOptions,
+	restore *nodev1.Restore,
+) (*nodev1.Topology, error) {
+	newRefusal := func(index int) error {
+		return fmt.Errorf("node at %s is not empty, and not part of a restore of this backup: %w", options.Addresses[index], ErrAlreadyInitialized)
+	}
+	// A damaged node may have no topology.
+	if active := slices.IndexFunc(statuses, func(s *nodev1.NodeStatus) bool { return s.State == nodev1.NodeStatus_STATE_ACTIVE }); active >= 0 {
+		joined = active
+	}
+	topology, err := FetchTopology(ctx, connections, options.Addresses[joined:joined+1])
+	if err != nil || !bytes.Equal(topology.Restore.GetManifestDigest(), restore.ManifestDigest) {
+		return nil, errors.Join(newRefusal(joined), err)
+	}
+	for index, nodeStatus := range statuses {
+		if !isEmpty(nodeStatus) && nodeStatus.ClusterId != topology.ClusterId {
+			return nil, newRefusal(index)
+		}
+	}
+	if slices.ContainsFunc(statuses, func(s *nodev1.NodeStatus) bool { return s.TopologyVersion > restoreVersion }) || topology.Version > restoreVersion {
+		return nil, ErrAlreadyRestored
+	}
+	var addresses []string
+	for _, descriptor := range topology.Nodes {
+		addresses = append(addresses, descriptor.ClientAddress)
+	}
+	hasAddress := func(s *nodev1.NodeStatus, address string) bool { return s.Node.ClientAddress == address }
+	if !slices.EqualFunc(statuses, addresses, hasAddress) || int(topology.ReplicaCount) != options.ReplicaCount {
+		return nil, fmt.Errorf("the earlier restore used replica count %d and the nodes %q, in this order", topology.ReplicaCount, addresses)
 	}
 	return topology, nil
 }
