@@ -18,6 +18,8 @@ const (
 	batchTimeout     = 2 * time.Minute
 	minRetryDelay    = 20 * time.Millisecond
 	progressInterval = 2 * time.Second
+	// starvedRefusalCount refusals take about 3 s.
+	starvedRefusalCount = 50
 )
 
 // batchItem is one request of the preload or of the final check.
@@ -33,6 +35,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var finishedCount atomic.Int64
+	retries := &retrier{driver: l.target.Setup}
 	stopProgress := startTicker(progressInterval, func() {
 		fmt.Fprintf(l.Progress, "%s: %d%% of %d\n", label, finishedCount.Load()*100/int64(max(count, 1)), count)
 	})
@@ -49,7 +52,8 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 					continue
 				}
 				slots <- struct{}{}
-				SubmitUntilAdmitted(deadlines.getContext(l.getTime()), l.target.Setup, item.request, func(response *onelogv1.Response) {
+				retries.waitForStarvedRequests()
+				retries.submitRequest(deadlines.getContext(l.getTime()), item.request, 0, func(response *onelogv1.Response) {
 					if operations := item.request.Operations; response.Outcome != request.Applied || len(response.Results) != len(operations) {
 						cancel(fmt.Errorf("key %s: %s with %d results: %s", operations[0].Key, response.Outcome, len(response.Results), response.Error.GetMessage()))
 					} else if item.visit != nil {
@@ -73,12 +77,36 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 
 // SubmitUntilAdmitted sends request again after each refusal for overload.
 func SubmitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.Request, done func(*onelogv1.Response)) {
-	driver.Submit(ctx, request, func(response *onelogv1.Response) {
+	(&retrier{driver: driver}).submitRequest(ctx, request, 0, done)
+}
+
+// retrier sends refused requests again. Each retry competes with all others, so
+// the wait has an exponential tail unless new requests yield to starved ones.
+type retrier struct {
+	driver Driver
+	// starvedCount counts the unfinished requests with at least starvedRefusalCount refusals.
+	starvedCount atomic.Int64
+}
+
+func (r *retrier) waitForStarvedRequests() {
+	for r.starvedCount.Load() > 0 {
+		time.Sleep(minRetryDelay)
+	}
+}
+
+func (r *retrier) submitRequest(ctx context.Context, request *onelogv1.Request, refusalCount int, done func(*onelogv1.Response)) {
+	if refusalCount == starvedRefusalCount {
+		r.starvedCount.Add(1)
+	}
+	r.driver.Submit(ctx, request, func(response *onelogv1.Response) {
 		if classifyResponse(response) == resultRefused && ctx.Err() == nil {
-			time.AfterFunc(drawRetryDelay(), func() { SubmitUntilAdmitted(ctx, driver, request, done) })
-		} else {
-			done(response)
+			time.AfterFunc(drawRetryDelay(), func() { r.submitRequest(ctx, request, refusalCount+1, done) })
+			return
 		}
+		if refusalCount >= starvedRefusalCount {
+			r.starvedCount.Add(-1)
+		}
+		done(response)
 	})
 }
 
