@@ -130,9 +130,8 @@ func (b *retryBatch) submitCalls() {
 	calls := b.calls
 	b.calls = nil
 	b.mutex.Unlock()
-	buffer := new(requestBuffer)
 	for _, c := range calls {
-		c.submitRequest(buffer)
+		c.retryRequest()
 	}
 }
 

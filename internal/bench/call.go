@@ -39,6 +39,8 @@ type callState struct {
 	holdIndex uint32
 	// hold is the state of the hold when it was acquired.
 	hold hold
+	// retryBuffer holds the request from its first retry on.
+	retryBuffer *requestBuffer
 }
 
 func newCall(load *Load) *call {
@@ -87,6 +89,16 @@ func (c *call) submitRequest(buffer *requestBuffer) {
 	buffer.buildRequest(c)
 	c.shard = keyspace.GetShard(keyspace.GetSlot(buffer.getKey()), c.load.target.ShardCount)
 	c.driver.Submit(c.ctx, &buffer.request, c.done)
+}
+
+// retryRequest builds the request only once, however often it is refused.
+func (c *call) retryRequest() {
+	if c.retryBuffer != nil {
+		c.driver.Submit(c.ctx, &c.retryBuffer.request, c.done)
+		return
+	}
+	c.retryBuffer = new(requestBuffer)
+	c.submitRequest(c.retryBuffer)
 }
 
 // finishRequest is the Driver's callback.
