@@ -75,6 +75,13 @@ groups:
         annotations:
           summary: "The scrub found replicas with different checksums"
           description: "The log of {{ $labels.instance }} names the shard. Run 'onelog verify', and check the hardware."
+      - alert: OneLogShardTimeAhead
+        expr: max by (job) (onelog_max_shard_time_ahead_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard's time is {{ $value | humanizeDuration }} ahead of the clocks"
+          description: "Most of its clocks were ahead: records expired early, and session writes may fail. 'onelog status' names the shards. Check the clocks."
       - alert: OneLogRepairIncomplete
         expr: max by (job) (onelog_controller_unsettled_shards) > 0
         for: 2h

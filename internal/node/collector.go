@@ -77,13 +77,16 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 }
 
 func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
-	var leaderCount, leaderlessCount, throttledCount, catchingUpCount, replayedCount, maxLag uint64
+	var leaderCount, leaderlessCount, throttledCount, catchingUpCount, replayedCount, maxLag, maxTimeAheadMs uint64
 	for _, replica := range status.Replicas {
 		leaderCount += countIf(replica.IsLeader)
 		leaderlessCount += countIf(replica.LeaderNodeId == 0)
 		throttledCount += countIf(replica.Throttled)
 		catchingUpCount += countIf(!replica.CaughtUp)
 		replayedCount += replica.ReplayedEntryCount
+		if replica.IsLeader {
+			maxTimeAheadMs = max(maxTimeAheadMs, replica.TimeAheadMs)
+		}
 		for index, member := range replica.Membership.GetMembers() {
 			if !member.Learner && index < len(replica.MatchIndexes) {
 				maxLag = max(maxLag, replica.LastIndex-min(replica.LastIndex, replica.MatchIndexes[index]))
@@ -97,6 +100,7 @@ func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 	s.sendGauge("catching_up_replicas", "Replicas that have not caught up since they started.", catchingUpCount)
 	s.sendGauge("replayed_entries", "Log entries that the last recovery replayed.", replayedCount)
 	s.sendGauge("max_lag_entries", "Entries that the slowest voter lacks, among the shards that this node leads.", maxLag)
+	s.sendGauge("max_shard_time_ahead_seconds", "How far shard time is ahead of the clocks, among the shards that this node leads.", maxTimeAheadMs/1000)
 }
 
 func (s metricSink) sendCounters(counters map[string]uint64) {

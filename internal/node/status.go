@@ -68,11 +68,14 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus) error {
 	for _, w := range s.workers {
 		replicas, err := callWorker(ctx, w, func() (replicas []*nodev1.ReplicaStatus, _ error) {
+			clusterTime := s.node.GetClusterTime()
 			for _, hosted := range w.replicas {
 				described := hosted.GetStatus()
 				described.FlushedIndex, described.Throttled = hosted.flush.flushedIndex, w.IsThrottled(hosted.Replica)
 				described.MemtableBytes, described.UnflushedBytes = uint64(hosted.flush.usage.memtable), uint64(hosted.flush.usage.log)
 				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
+				shardTime := hosted.GetState().GetShardTime()
+				described.TimeAheadMs = shardTime - min(shardTime, clusterTime)
 				replicas = append(replicas, described)
 			}
 			return replicas, nil
