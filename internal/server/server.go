@@ -146,12 +146,20 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
 		defer cancel()
 	}
+	needsLeader := !request.IsRead(message) || request.GetConsistency(message) == onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
+	if needsLeader && view.isLedElsewhere(shard) {
+		s.metrics.forwardedCount.Inc()
+		return view.router.Do(ctx, message)
+	}
 	responses := make(channelSink, 1)
 	s.config.Node.Submit([]node.Call{{Shard: shard, Request: message, Sink: responses}})
 	select {
 	case local := <-responses:
 		if !shouldForward(message, local) {
 			return local
+		}
+		if local.Error.LeaderNodeId != 0 {
+			view.redirectTimes[shard].Store(new(time.Now()))
 		}
 		s.metrics.forwardedCount.Inc()
 		return mergeResponses(message, local, view.router.Do(ctx, message))

@@ -75,6 +75,32 @@ func TestForwarding_KeepsIdentity(t *testing.T) {
 	})
 }
 
+func TestForwarding_SkipsLocalNodeForASecondAfterRedirect(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		stub := c.NewStub(2)
+		requireWriteAttempts := func(expectedNodeIDs ...uint32) {
+			t.Helper()
+			_, err := stub.Put(t.Context(), &onelogv1.PutRequest{Key: testKey})
+			require.NoError(t, err)
+			require.Equal(t, expectedNodeIDs, listNodeIDs(c.TakeWrites()))
+		}
+		requireWriteAttempts(2, 1)
+		requireWriteAttempts(1)
+		c.SetHandler(servertest.Attempt.Apply)
+		for range 20 {
+			response, err := stub.Get(t.Context(), &onelogv1.GetRequest{Key: testKey, Consistency: onelogv1.Consistency_CONSISTENCY_STALE})
+			require.NoError(t, err)
+			require.EqualValues(t, 2, response.Results[0].Version, "a stale read stays on the local node")
+		}
+
+		c.SetHandler(servertest.NewLeaderHandler(1))
+		time.Sleep(time.Second)
+		requireWriteAttempts(2, 1)
+		c.SetHandler(servertest.NewLeaderHandler(2))
+		requireWriteAttempts(1, 2)
+	})
+}
+
 func TestForwarding_RepeatsOnlyWritesWithIdentityAfterUnknownAttempt(t *testing.T) {
 	for name, entryNodeID := range map[string]uint32{"local attempt": 1, "forwarded attempt": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,8 @@ package server
 import (
 	"strconv"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/router"
@@ -10,12 +12,24 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// clusterView is what the server derives from one topology. It is immutable.
+// redirectLifetime is how long unary and HTTP requests skip a local node that does not lead their shard.
+const redirectLifetime = time.Second
+
+// clusterView is what the server derives from one topology. Only redirectTimes changes.
 type clusterView struct {
 	topology *nodev1.Topology
 	router   *router.Router
 	// getProbeKeys returns one key per data shard, indexed by shard ID.
 	getProbeKeys func() [][]byte
+	// redirectTimes holds, by shard ID, when the local node last named another leader.
+	redirectTimes []atomic.Pointer[time.Time]
+}
+
+// isLedElsewhere reports whether the local node has recently named another leader
+// of shard. A wrong result costs a hop, because the router finds any leader.
+func (v *clusterView) isLedElsewhere(shard uint32) bool {
+	redirectTime := v.redirectTimes[shard].Load()
+	return redirectTime != nil && time.Since(*redirectTime) < redirectLifetime
 }
 
 func (v *clusterView) getShardCount() uint32 { return uint32(len(v.topology.Shards) - 1) }
@@ -34,7 +48,7 @@ func (s *Server) loadView() *clusterView {
 	if previous != nil && previous.topology == topology {
 		return previous
 	}
-	view := &clusterView{topology: topology}
+	view := &clusterView{topology: topology, redirectTimes: make([]atomic.Pointer[time.Time], len(topology.Shards))}
 	if previous != nil && previous.topology.ClusterId == topology.ClusterId {
 		view.router, view.getProbeKeys = previous.router, previous.getProbeKeys
 		view.router.SetRouting(newRouting(topology))
