@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
@@ -29,6 +30,10 @@ type Size int64
 
 // Set implements pflag.Value.
 func (v *Size) Set(text string) error {
+	// ParseBytes drops commas, so it would read 1,5GiB as 15GiB.
+	if strings.Contains(text, ",") {
+		return fmt.Errorf("size %q has a comma: write it like 1.5GiB or 1536MiB", text)
+	}
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 64MiB", text)

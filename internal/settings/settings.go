@@ -30,6 +30,9 @@ func getVariableName(flagName string) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// getFlagName returns the flag of a key, which may have underscores.
+func getFlagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
+
 // Apply sets the flags that the command line has not set, from environment
 // ("NAME=VALUE") and then from the file that FileFlag names. An unknown ONELOG_
 // variable or key is an error.
@@ -67,7 +70,13 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 	if !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF) {
 		return errors.New("expected one YAML document")
 	}
+	keysByFlag := make(map[string]string)
 	for _, name := range slices.Sorted(maps.Keys(values)) {
+		flagName := getFlagName(name)
+		if other, found := keysByFlag[flagName]; found {
+			return fmt.Errorf("keys %q and %q are the same setting", other, name)
+		}
+		keysByFlag[flagName] = name
 		if name == FileFlag {
 			return fmt.Errorf("%s cannot be set in a file", FileFlag)
 		}
@@ -80,7 +89,7 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 
 // setFlag sets a flag unless a source of higher precedence has set it.
 func setFlag(flags *pflag.FlagSet, name, value string) error {
-	flag := flags.Lookup(strings.ReplaceAll(name, "_", "-"))
+	flag := flags.Lookup(getFlagName(name))
 	if flag == nil || flag.Name == "help" {
 		return fmt.Errorf("unknown setting %q", name)
 	}

@@ -39,13 +39,15 @@ func TestApply_AcceptsFileWithoutSettings(t *testing.T) {
 
 func TestApply_RefusesInvalidFile(t *testing.T) {
 	for content, message := range map[string]string{
-		"sise: 1":                  `unknown setting "sise"`,
-		"size: large":              "not a size",
-		"size: 9EiB":               "not a size",
-		"size: 1\nsize: 2":         "already defined",
-		"size: [1]":                "line 1",
-		"config: other":            "cannot be set in a file",
-		"size: 1\n---\nunknown: 1": "one YAML document",
+		"sise: 1":                    `unknown setting "sise"`,
+		"size: large":                "not a size",
+		"size: 9EiB":                 "not a size",
+		"size: 1\nsize: 2":           "already defined",
+		"size: 1,5GiB":               "has a comma",
+		"from-file: a\nfrom_file: b": "are the same setting",
+		"size: [1]":                  "line 1",
+		"config: other":              "cannot be set in a file",
+		"size: 1\n---\nunknown: 1":   "one YAML document",
 	} {
 		_, err := applySettings(t, content, nil)
 		require.ErrorContains(t, err, message)
