@@ -59,11 +59,12 @@ func newTable(output io.Writer) *tabwriter.Writer {
 
 func printStatus(output io.Writer, status *cluster.Status) error {
 	health := "healthy"
-	if !status.AllShardsHaveLeader {
+	switch {
+	case !status.AllShardsHaveLeader:
 		health = "partly unavailable"
-	} else if len(status.TimeAheadShards) > 0 {
+	case len(status.TimeAheadShards) > 0:
 		health = "shard time is ahead of the clocks"
-	} else if !status.Healthy {
+	case !status.Healthy:
 		health = "available, not at its placement"
 	}
 	fmt.Fprintf(output, "Cluster %q: %d nodes, %d shards, %d replicas each: %s\n\n",
