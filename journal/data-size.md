@@ -62,7 +62,7 @@ The rebuild misses both of its targets: 200 MB/s, and a p99 within 1.5 times nor
 
 ## A failed run
 
-A further run on `769d63d` ended while it read all existing accounts, with 32,768 requests in flight. One read got no answer in 2 minutes, while 7 million others did. The cluster was healthy and the key readable afterwards. One node refused about 1,000 requests/s throughout, so I suspect that a refused request can starve. This is not confirmed.
+A further run on `769d63d` ended while it read all existing accounts, with 32,768 requests in flight. One read got no answer in 2 minutes, while 7 million others did. The cluster was healthy and the key readable afterwards. One node refused about 1,000 requests/s throughout, so I suspect that a refused request can starve. That was later reproduced in simulated time, with one shard at 100 writes/s and 1,024 requests in flight: 992 of 20,000 failed after 2 minutes, where a queue would have delayed each by 10 s. The client's limiter refuses without a queue, and the load generator gave each freed slot to a new request at once, while a refused one waited 20 to 100 ms. `bdbe0c6` changed the generator. Any caller that retries like that can still starve a request.
 
 ## Extrapolation
 

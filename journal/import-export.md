@@ -71,4 +71,4 @@ Export of the same data took 1.0 to 1.6 s, and the sorted exports before and aft
 
 ## Decoder
 
-`encoding/json` replaces invalid UTF-8 and lone surrogates silently, matches field names in any case and accepts duplicates, each of which would change data. The `jsontext` tokenizer refuses them. Of 43 variants of a sample file, one ordinary form was refused, a space in place of the `T` of a timestamp, and is now accepted. 160,000 fuzz executions found nothing.
+`encoding/json` replaces invalid UTF-8 and lone surrogates silently, matches field names in any case and accepts duplicates, each of which would change data. The `jsontext` tokenizer refuses them. Of 43 variants of a sample file, one ordinary form was refused, a space in place of the `T` of a timestamp, and is now accepted. 160,000 fuzz executions found nothing. A later run of 44 variants, with the `version_counter` line, found no misread either.

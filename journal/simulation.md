@@ -78,6 +78,19 @@ A separate review, by a model that wrote none of these changes, read the edits t
 With its original budgets the snapshot test fails seeds 1 to 30 seven times (101 to 108 ms against 100) at the parent of `e6fc2be`, which made followers
 report throttling ([throttling.md](throttling.md)). At `769d63d`, with the same limit, it fails none. The test had been right.
 
+A second review, by a model that wrote none of them, read the later edits to tests and to `internal/sim`, `internal/chaos` and `internal/history`: `1578bf6`, and all
+from `b172a6c` to `c14a142` except its own. None made a fault test weaker.
+
+| Edit | Verdict |
+|---|---|
+| Shared sleep and polling functions (`1578bf6`) | As strict. The timeout is still one minute, and the API tests poll every 10 ms instead of 20 |
+| New tests (`35778aa`, `e9b99eb`, `0a68f45`, `ee44192`) | Additions only. Each fails on code from before its fix |
+| New tests (`ff9701b`, `bdbe0c6`) | Additions only. Read, but not run against older code |
+| The load generator's tests send without a pause, three run in parallel, and their store copies each request (`764baee`) | Timing changed, but request counts, injected faults and assertions did not. These tests no longer use the default send interval |
+
+The reviewer's own `3e22589` changed two existing import tests, and has had no second reader. The test of resumption under load imports version 1,000,000,000 instead
+of 1 ([why](import-export.md#versions-of-absent-keys)), and the comparison of two exports omits the new `version_counter` line.
+
 ## Cost
 
 A seed takes about 1.5 s of CPU for 15 to 25 simulated seconds and 2,800 checked operations (shared machine; the profile is flat). The package takes 54 s on two
