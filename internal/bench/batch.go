@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	batchInFlight    = 1 << 15
-	batchWorkerCount = 4
-	batchTimeout     = 2 * time.Minute
-	minRetryDelay    = 20 * time.Millisecond
-	progressInterval = 2 * time.Second
+	batchInFlight      = 1 << 15
+	batchInFlightBytes = 32 << 20
+	batchWorkerCount   = 4
+	batchTimeout       = 2 * time.Minute
+	minRetryDelay      = 20 * time.Millisecond
+	progressInterval   = 2 * time.Second
 	// starvedRefusalCount refusals take about 3 s.
 	starvedRefusalCount = 50
 )
@@ -43,7 +44,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	var group sync.WaitGroup
 	for worker := range batchWorkerCount {
 		group.Go(func() {
-			slots := make(chan struct{}, max(l.limitInFlight(batchInFlight)/batchWorkerCount, 1))
+			slots := make(chan struct{}, max(l.limitInFlight(batchInFlight, batchInFlightBytes)/batchWorkerCount, 1))
 			deadlines := deadlineSource{parent: ctx, timeout: batchTimeout}
 			for index := worker; index < count && ctx.Err() == nil; index += batchWorkerCount {
 				item := getItem(index)
@@ -80,8 +81,8 @@ func SubmitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.R
 	(&retrier{driver: driver}).submitRequest(ctx, request, 0, done)
 }
 
-// retrier sends refused requests again. Each retry competes with all others, so
-// the wait has an exponential tail unless new requests yield to starved ones.
+// retrier sends refused requests again. A new request takes freed capacity at once
+// and a retry only after its delay, so new requests must yield to starved ones.
 type retrier struct {
 	driver Driver
 	// starvedCount counts the unfinished requests with at least starvedRefusalCount refusals.

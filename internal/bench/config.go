@@ -162,7 +162,7 @@ func newPlan(c Config) (plan, error) {
 	if c.Rate == 0 {
 		inFlight, generatorCount = saturationInFlight, 16
 	}
-	p.MaxInFlight = cmp.Or(c.MaxInFlight, p.limitInFlight(inFlight))
+	p.MaxInFlight = cmp.Or(c.MaxInFlight, p.limitInFlight(inFlight, inFlightBytes))
 	p.GeneratorCount = min(cmp.Or(c.GeneratorCount, min(generatorCount, max(runtime.GOMAXPROCS(0)/2, 1))), p.MaxInFlight)
 	p.SendInterval = cmp.Or(c.SendInterval, p.chooseSendInterval())
 	return p, nil
@@ -178,9 +178,9 @@ func (p *plan) chooseSendInterval() time.Duration {
 	return min(max(interval, minSendInterval), maxSendInterval)
 }
 
-// limitInFlight lowers count until the values in flight fit into inFlightBytes.
-func (p *plan) limitInFlight(count int) int {
-	return min(count, inFlightBytes/max(p.holdSize, p.tokenSize, p.RecordCount*p.RecordSize, 1))
+// limitInFlight lowers count until the values in flight fit into maxBytes.
+func (p *plan) limitInFlight(count, maxBytes int) int {
+	return min(count, maxBytes/max(p.holdSize, p.tokenSize, p.RecordCount*p.RecordSize, 1))
 }
 
 func (c Config) checkRanges() error {
