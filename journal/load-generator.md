@@ -52,7 +52,7 @@ two errors that cancel. Tokens are sampled (the first 8 of each of 256 stripes, 
 
 Mean lateness of a 200 µs sleep in an idle process (`BenchmarkSleeper`): `time.Sleep` 918 µs, a timerfd read through
 the network poller 54 µs. The former is comparable to a whole unloaded write. Spinning would cost a core per
-generator. A generator sleeps at least 100 µs, which bounds its wake-ups at high rates and counts as latency.
+generator. A generator sleeps for at least the send interval, which bounds its wake-ups and counts as latency.
 
 ## Cost
 
@@ -61,8 +61,44 @@ goroutine, without allocation. Values are regenerated from an 8-byte stamp, Zipf
 without a table, requests share one context per 50 ms, and callbacks only append a sample that one goroutine later
 puts into histograms.
 
+Beside the servers it costs several times that, because its memory is cold and it wakes often. The table has the CPU of the whole process,
+client included, in µs per request, on a virtual machine with 8 vCPUs that also runs 5 nodes. Runs of 8 s, alternating:
+
+| Change | Load | Before | After | Decision |
+|---|---|---|---|---|
+| Send interval 500 µs instead of 100 | 25,000 writes/s, one generator | 30.4, 27.8, 27.6 | 23.2, 22.8, 21.8 | Led to the last change |
+| One request buffer and one free list per generator | 60,000/s | 13.0, 13.1, 14.9 | 11.8, 12.5, 13.4 | Taken |
+| | Saturation, two runs | 9.2, 8.8 | 8.9, 8.8 | |
+| Huge pages for the heap, in addition | 60,000/s | 11.8, 12.5, 13.4 | 11.5, 14.4, 13.8 | Not taken: no clear gain |
+| | Saturation, two runs | 8.9, 8.8 | 8.6, 8.0 | |
+| Buffer, free list, and a send interval that grows with the load | 130,000/s, three generators | 10.4, 10.2, 9.4 | 7.0, 8.0, 7.6 | Taken |
+| | Saturation | 7.3, 7.2, 6.8 | 5.7, 6.3, 5.5 | |
+
+The default interval is 100 µs times the number of generators, so together they wake at most 10,000 times a second. At 250,000
+writes/s it is 400 µs, which adds about 150 µs to the mean latency. At saturation it is 32 ns per permitted request in flight. Both are
+between 100 µs and 1 ms. Throughput at saturation did not change measurably (166,000 to 177,000 before, 158,000 to 188,000 after), and
+neither did the p99 at 130,000/s (97, 90 and 69 ms before; 66, 144 and 123 after).
+
+The first guess was that the verification is expensive. It is not: with 15 nodes at 30,000 writes/s, all of `internal/bench` was about
+11% of the process. Socket writes were 25%, the scheduler 13%, gRPC's receive path 13%, and the router's map of attempts 6%. So the
+rest of the cost follows the number of gRPC messages: see [client-batching](client-batching.md).
+
+Checking answers on the generator's goroutine would keep each call in one cache. It was not built: a request that is sent between an
+answer and its check would have a lower floor, so the check would be weaker.
+
+## Starved requests in the preload
+
+One request of a preload was refused for 2 minutes while the others advanced. Under lasting overload the client refuses without a
+queue. A new request takes a freed slot at once, and a retry returns only after 20 to 100 ms. Now no new request starts while an
+unfinished one has been refused 50 times, and the preload keeps 32 MiB in flight instead of 256. The test reproduces it with the real
+client in simulated time, and fails without the pause.
+
+The measured load does not pause. At saturation its p99 therefore includes the random retries of requests for the slowest shard.
+
 ## Mistakes
 
+- With one shared buffer, each retry built its request again. For 100 KiB values at saturation that was 65% of the generator's CPU.
+  A call now keeps its own copy from its first retry on.
 - The first overload run showed refusals after 2 s, and looked like a slow server. Later runs showed that the generator
   was up to 4 s behind its schedule, partly blocked in `Submit` behind the client's sweep of outstanding calls. The
   report now has `send_delay_ms`.

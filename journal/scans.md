@@ -24,3 +24,25 @@ records do not count, because the page skips them. A property test compares the 
 
 Scans have their own queue and 4 goroutines, which yield after each scan. A node admits 1,024 at a time and refuses the rest before they
 reach a worker. They do not count toward a shard's adaptive limit, so slow scans cause no refusal of its writes.
+
+## Where a scan's CPU goes
+
+`--workload scan --keys 50000 --max-in-flight 2048`, on 5 nodes that share 8 vCPUs with the generator. A page has 20 records of 100 bytes,
+so 55 µs per scan are under 3 µs per record. Shares of the servers' CPU, after the change below:
+
+| Share | Stage |
+|---|---|
+| 14% | Copying the memtables' part of the page, on the worker: the index search and a hash table for the copy |
+| 7% | Creating the Pebble iterator, on the worker |
+| 12% | Its first seek |
+| 8% | Building the results |
+| 13% | The rest of the walk, which includes sorting the copy again |
+| 7% | Encoding the response |
+| 16% | Socket writes and the scheduler |
+
+A result took three allocations. They now come from slabs that double, which lowered that stage from 14% to 8%. End to end the gain is
+within the noise. Three alternating runs gave 64, 65 and 48 µs per scan before, and 59, 56 and 55 after.
+
+Not built: a sorted run in place of the copy's hash table. It would save the hashing and the second sort, about 10%, but needs a second
+kind of table in the engine's merge. Reusing one iterator for many scans would save up to 7%, but it must be newer than the last flush
+of every shard that it serves.
