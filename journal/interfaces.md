@@ -16,7 +16,7 @@ for 8 s. There the three cost about 155, 175 and 20 µs.
 | Workers | 30% | 20% |
 | Go scheduler | 10% | 14% |
 
-Three things make the difference, and none is in the handlers:
+The HTTP profile is of a run that the host disturbed. Three things make the difference, and none is in the handlers:
 
 - Each request has its own gRPC stream or HTTP exchange, with headers, a goroutine and several wakeups.
 - The rate is a sixth of the stream's, so fewer writes share an entry, a frame or a sync. The workers alone cost 40 µs per request. At a
