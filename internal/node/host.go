@@ -91,9 +91,9 @@ func (w *worker) AppendLog(shard uint32, state logstore.HardState, entries []*ra
 	w.pacer.needsSync = w.pacer.needsSync || !w.shards[shard].isSpare
 }
 
-func (w *worker) HoldResponse(r *replica.Replica, response *raftpb.Message) {
+func (w *worker) HoldResponse(r *replica.Replica, response wire.Message) {
 	w.held = append(w.held, heldResponse{replica: r, response: response})
-	w.pacer.needsSync = w.pacer.needsSync || response.GetType() != raftpb.MsgAppResp || response.GetReject()
+	w.pacer.needsSync = w.pacer.needsSync || !replica.IsAcknowledgement(&response)
 }
 
 func (w *worker) LoadEntries(r *replica.Replica, low, high uint64) {

@@ -56,7 +56,11 @@ func (p *pacer) defersOutput(w *worker) bool {
 
 // endCycle pauses in proportion to the cycle's duration, which includes the
 // time for which other processes had the core.
+// Queued tasks postpone the pause.
 func (p *pacer) endCycle(w *worker) {
+	if len(w.runnable) > 0 {
+		return
+	}
 	pause := min(pauseFactor*(p.busyDuration+time.Since(p.inputTime)), w.store.config.MaxCyclePause)
 	if p.busyDuration, p.hasPaused = 0, pause >= minCyclePause; p.hasPaused {
 		time.Sleep(pause)

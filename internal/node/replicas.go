@@ -12,8 +12,9 @@ import (
 // hostedReplica is a replica with the worker's bookkeeping for it.
 type hostedReplica struct {
 	*replica.Replica
-	span  keyspace.Span
-	dirty bool
+	span keyspace.Span
+	// dirty and runnable are set while the replica is in the worker's list of that name.
+	dirty, runnable bool
 	// isSpare is Replica.IsSpare at the last tick.
 	isSpare bool
 	flush   flushState

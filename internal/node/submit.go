@@ -12,7 +12,7 @@ import (
 const (
 	// maxAdmittedCount bounds a worker's requests in progress. It leaves room for
 	// bursts: under lasting overload each shard lowers its own limit.
-	maxAdmittedCount = 16384
+	maxAdmittedCount = 32768
 	// metadataReserve of them are for the metadata group, so that repair goes on under overload.
 	metadataReserve = 64
 	// maxScanCount bounds a node's scans in progress, each of which pins tables.

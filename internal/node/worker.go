@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/logstore"
@@ -37,7 +36,7 @@ type inbox struct {
 type heldResponse struct {
 	ticket   uint64
 	replica  *replica.Replica
-	response *raftpb.Message
+	response wire.Message
 }
 
 type reply struct {
@@ -71,6 +70,8 @@ type worker struct {
 
 	// shards is indexed by shard ID, and replicas lists its elements that are not nil.
 	shards, replicas, dirty []*hostedReplica
+	// runnable are the replicas with tasks that have not started.
+	runnable []*hostedReplica
 	// expectedShards are this worker's shards that the topology places on the node.
 	expectedShards []uint32
 	// tombstones holds, by shard, the highest replica ID that was erased.
@@ -228,11 +229,21 @@ func (w *worker) runTasks(input *inbox) {
 	}
 	for _, task := range input.tasks {
 		if hosted := w.shards[task.Shard]; hosted != nil {
-			hosted.SubmitTask(task)
-			w.markDirty(hosted)
+			if hosted.SubmitTask(task); !hosted.runnable {
+				hosted.runnable, w.runnable = true, append(w.runnable, hosted)
+			}
 		} else {
 			w.Reply(task, replica.NewRedirect(w.store.getPreferredNode(task.Shard)))
 		}
+	}
+	w.runnable = slices.DeleteFunc(w.runnable, func(hosted *hostedReplica) bool {
+		hosted.runnable = hosted.StartTasks()
+		w.markShardDirty(hosted.GetShard())
+		return !hosted.runnable
+	})
+	if len(w.runnable) > 0 {
+		w.hadInput = true
+		w.signal()
 	}
 }
 
@@ -264,9 +275,9 @@ func (w *worker) handleFrame(received frame) {
 func (w *worker) releaseResponses() {
 	durableTicket, count := w.store.log.GetDurableTicket(), 0
 	for ; count < w.submittedCount && w.held[count].ticket <= durableTicket; count++ {
-		held := w.held[count]
-		held.replica.ReleaseResponse(held.response)
-		if held.response.GetTo() == held.replica.GetID() {
+		held := &w.held[count]
+		held.replica.ReleaseResponse(&held.response)
+		if held.response.To == held.replica.GetID() {
 			w.markShardDirty(held.replica.GetShard())
 		}
 	}
@@ -366,7 +377,6 @@ func (w *worker) refuseRemaining() {
 	w.mutex.Unlock()
 	for len(w.store.readJobs) > 0 {
 		job := <-w.store.readJobs
-		job.closeView()
 		job.err = errStoreClosed
 		job.worker.finishReadJob(job)
 	}

@@ -40,7 +40,7 @@ type electionTimer struct {
 // refreshRole reads the role, the term and the leader from the library, and
 // reacts to their changes.
 func (r *Replica) refreshRole() {
-	status := r.raft.BasicStatus()
+	status := r.loadLibrary().BasicStatus()
 	termChanged, leaderChanged := status.GetTerm() != r.term, status.Lead != r.leaderID
 	r.role, r.term, r.leaderID = status.RaftState, status.GetTerm(), status.Lead
 	r.needsReady = true
@@ -99,7 +99,7 @@ func (r *Replica) startCampaign() {
 	ticks := min(1+r.election.preVoteCount, maxPreVoteTicks)
 	r.election.ticksLeft = ticks + rand.IntN(ticks)
 	if r.isVoter() {
-		_ = r.raft.Campaign()
+		_ = r.loadLibrary().Campaign()
 		r.refreshRole()
 	}
 }
@@ -119,7 +119,7 @@ func (r *Replica) tickElection() (busy bool) {
 
 func (r *Replica) forgetLeader() {
 	if r.role == raft.StateFollower && r.leaderID != 0 {
-		_ = r.raft.ForgetLeader()
+		_ = r.loadLibrary().ForgetLeader()
 		r.refreshRole()
 	}
 }
@@ -147,7 +147,7 @@ func (r *Replica) HandlePeerChange(link Link, up bool) {
 		// Messages may be lost, and the follower may have restarted.
 		peer.commitIndex, peer.stableTicks = 0, 0
 		r.reportAcknowledgement(peer)
-		r.raft.ReportUnreachable(peer.id)
+		r.library.ReportUnreachable(peer.id)
 		if up {
 			r.broadcastHeartbeat()
 		}

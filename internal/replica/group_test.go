@@ -26,6 +26,8 @@ type testGroup struct {
 	membership *nodev1.Membership
 	hosts      []*testHost // indexed by node ID, which is also the replica ID
 	messages   []wire.Message
+	// usesOnlyLibrary keeps followers from bypassing the library.
+	usesOnlyLibrary, processesEachMessage bool
 }
 
 // testHost panics on the methods of Host that it does not implement.
@@ -39,7 +41,7 @@ type testHost struct {
 	// records[:durableCount] survive a power loss.
 	records      []logRecord
 	durableCount int
-	held         []*raftpb.Message
+	held         []wire.Message
 	responses    []*onelogv1.Response
 }
 
@@ -70,11 +72,14 @@ func (h *testHost) IsThrottled(*Replica) bool  { return h.isThrottled }
 func (h *testHost) IsFull(*Replica) bool       { return h.isFull }
 func (h *testHost) RecordElection(bool)        {}
 
+// LoadEntries never finishes.
+func (h *testHost) LoadEntries(*Replica, uint64, uint64) {}
+
 func (h *testHost) AppendLog(_ uint32, state logstore.HardState, entries []*raftpb.Entry) {
 	h.records = append(h.records, logRecord{state, slices.Clone(entries)})
 }
 
-func (h *testHost) HoldResponse(_ *Replica, m *raftpb.Message) { h.held = append(h.held, m) }
+func (h *testHost) HoldResponse(_ *Replica, m wire.Message) { h.held = append(h.held, m) }
 
 func (h *testHost) Reply(_ *Task, response *onelogv1.Response) {
 	h.responses = append(h.responses, response)
@@ -130,7 +135,7 @@ func (g *testGroup) runUntilIdle(isDelivered func(wire.Message) bool) {
 				held := h.held
 				h.durableCount, h.held, isBusy = len(h.records), nil, isBusy || len(held) > 0
 				for _, m := range held {
-					h.replica.ReleaseResponse(m)
+					h.replica.ReleaseResponse(&m)
 				}
 			}
 		}
@@ -138,10 +143,19 @@ func (g *testGroup) runUntilIdle(isDelivered func(wire.Message) bool) {
 		g.messages = nil
 		for _, m := range messages {
 			if isDelivered(m) {
-				g.hosts[m.To].replica.HandleMessage(testLink{g, uint32(m.From)}, &m)
+				g.deliverMessage(m)
 				isBusy = true
 			}
 		}
+	}
+}
+
+func (g *testGroup) deliverMessage(m wire.Message) {
+	r := g.hosts[m.To].replica
+	r.needsReady = r.needsReady || g.usesOnlyLibrary
+	r.HandleMessage(testLink{g, uint32(m.From)}, &m)
+	if g.processesEachMessage {
+		r.Process()
 	}
 }
 
@@ -153,22 +167,27 @@ func connectNodes(nodeIDs ...uint64) func(wire.Message) bool {
 // startCampaign makes all followers suspect their leader, and nodeID campaign.
 func (g *testGroup) startCampaign(nodeID uint32) {
 	for _, h := range g.hosts[1:] {
-		_ = h.replica.raft.ForgetLeader()
-		h.replica.leaderID = h.replica.raft.BasicStatus().Lead
+		_ = h.replica.loadLibrary().ForgetLeader()
+		h.replica.leaderID = h.replica.loadLibrary().BasicStatus().Lead
 	}
 	g.hosts[nodeID].replica.startCampaign()
 }
 
-// submitOperation sends a get of the test's key, or a put of value if that is not empty.
-func (g *testGroup) submitOperation(nodeID uint32, value string) {
+// newTestTask returns a get of the test's key, or a put of value if that is not empty.
+func newTestTask(value string) *Task {
 	operation := &onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_GET, Key: []byte("key")}
 	if value != "" {
 		operation.Type, operation.Value = onelogv1.OperationType_OPERATION_TYPE_PUT, []byte(value)
 	}
 	task := new(Task)
 	task.Initialize(1, &onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
+	return task
+}
+
+func (g *testGroup) submitOperation(nodeID uint32, value string) {
 	g.hosts[nodeID].responses = nil
-	g.hosts[nodeID].replica.SubmitTask(task)
+	g.hosts[nodeID].replica.SubmitTask(newTestTask(value))
+	g.hosts[nodeID].replica.StartTasks()
 }
 
 func (g *testGroup) requireResponse(nodeID uint32, expected onelogv1.Outcome) *onelogv1.Response {

@@ -41,7 +41,7 @@ type Host interface {
 
 	AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry)
 	// HoldResponse calls r.ReleaseResponse once all earlier appends are durable.
-	HoldResponse(r *Replica, response *raftpb.Message)
+	HoldResponse(r *Replica, response wire.Message)
 	// LoadEntries reads part of [low, high) and calls r.FinishLoad.
 	LoadEntries(r *Replica, low, high uint64)
 	// FetchRecords runs task.FetchRecords and calls r.ResumeTask.

@@ -103,9 +103,9 @@ func (l *leadership) isStalled() bool { return l.stalledTicks > maxStalledTicks 
 func (r *Replica) stepDown() {
 	r.stepLocal(raftpb.MsgCheckQuorum)
 	r.stepLocal(raftpb.MsgCheckQuorum)
-	if r.raft.BasicStatus().RaftState == raft.StateLeader {
+	if r.library.BasicStatus().RaftState == raft.StateLeader {
 		// A sole voter passes every check, and yields only to a higher term.
-		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(r.id), Term: new(r.term + 1)})
+		_ = r.library.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(r.id), Term: new(r.term + 1)})
 	}
 	r.refreshRole()
 }
@@ -118,7 +118,7 @@ func (r *Replica) proposeEntry() {
 	}
 	l.sealedCount++
 	r.needsReady = true
-	if err := r.raft.Propose(l.evaluator.SealEntry()); err != nil {
+	if err := r.library.Propose(l.evaluator.SealEntry()); err != nil {
 		// Nothing is evaluated during a transfer or after a role change, so a
 		// dropped proposal is a bug, and the overlay would now be wrong.
 		libraryLogger{r.shard}.Panicf("proposal in term %d was dropped: %v", r.term, err)
@@ -203,7 +203,7 @@ func (r *Replica) tickLeader() (busy bool) {
 	busy = r.tickTransfer() || busy || overdue || !idle || l.confirmations.getCount() > 0 || l.limiter.HasBacklog()
 	if overdue {
 		r.reportAllAcknowledgements()
-		r.raft.Tick()
+		r.library.Tick()
 		r.refreshRole()
 	}
 	return busy
@@ -213,7 +213,7 @@ func (r *Replica) startSnapshot(to *member) {
 	switch {
 	case to.receivesSnapshot:
 	case to.snapshotDelay > 0 || !to.isLive():
-		r.raft.ReportSnapshot(to.id, raft.SnapshotFailure)
+		r.library.ReportSnapshot(to.id, raft.SnapshotFailure)
 	default:
 		to.receivesSnapshot = true
 		r.host.SendSnapshot(r, &nodev1.Member{ReplicaId: to.id, NodeId: to.nodeID, StoreId: to.storeID})
@@ -227,10 +227,13 @@ func (r *Replica) FinishSnapshot(replicaID uint64, succeeded bool) {
 		return
 	}
 	to.receivesSnapshot, to.snapshotDelay = false, snapshotRetryTicks
+	if r.leader == nil {
+		return
+	}
 	status := raft.SnapshotFailure
 	if succeeded {
 		status = raft.SnapshotFinish
 	}
-	r.raft.ReportSnapshot(replicaID, status)
+	r.library.ReportSnapshot(replicaID, status)
 	r.broadcastHeartbeat()
 }

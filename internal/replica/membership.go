@@ -213,7 +213,7 @@ func (r *Replica) ChangeMembership(request *nodev1.ChangeMembershipRequest, fini
 	if err != nil {
 		return fmt.Errorf("%w: %s of node %d in shard %d: %w", ErrRefused, request.Action, request.NodeId, r.shard, err)
 	}
-	if err := r.raft.ProposeConfChange(change); err != nil {
+	if err := r.library.ProposeConfChange(change); err != nil {
 		return err
 	}
 	r.leader.finishChange, r.needsReady = finish, true
@@ -265,9 +265,9 @@ func (r *Replica) applyMembershipChange(data []byte) error {
 		return err
 	}
 	r.setMembership(membership)
-	if r.raft != nil {
+	if r.library != nil {
 		r.reportAllAcknowledgements()
-		r.raft.ApplyConfChange(change)
+		r.library.ApplyConfChange(change)
 		r.refreshRole()
 	}
 	return nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,7 +39,8 @@ func (l *libraryMessage) convertMessage(source *wire.Message) *raftpb.Message {
 		m.Type, m.To, m.Term, m.Index, m.LogTerm = &l.messageType, &f.To, &f.Term, &f.Index, &f.LogTerm
 		m.Commit, m.Reject, m.RejectHint = &f.Commit, &f.Reject, &f.RejectHint
 	}
-	m.From, m.Context, m.Entries = &f.From, f.Context, f.Entries
+	// The library keeps the slice, which the decoder reuses.
+	m.From, m.Context, m.Entries = &f.From, f.Context, slices.Clone(f.Entries)
 	return m
 }
 
@@ -122,23 +124,27 @@ func (r *Replica) needsTermStart(m *wire.Message) bool {
 // stepMessage passes a message to the library. steady promises that it cannot
 // change the role, the term or the leader, and is not a vote.
 func (r *Replica) stepMessage(sender *member, m *wire.Message, steady bool) {
+	if steady && IsFromLeader(m.Kind) && r.followLeader(m) {
+		return
+	}
+	library := r.loadLibrary()
 	r.needsReady = true
 	// The only error is for a response from a replica that was removed.
 	if steady && sender != nil {
 		// The response to such a message keeps only the From pointer, so the rest is reusable.
 		converted := r.scratch.incoming.convertMessage(m)
 		converted.From = &sender.id
-		_ = r.raft.Step(converted)
+		_ = library.Step(converted)
 		return
 	}
-	_ = r.raft.Step(new(libraryMessage).convertMessage(m))
+	_ = library.Step(new(libraryMessage).convertMessage(m))
 	r.refreshRole()
 }
 
 // stepLocal passes one of the library's internal messages to it.
 func (r *Replica) stepLocal(messageType raftpb.MessageType) {
 	r.needsReady = true
-	_ = r.raft.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+	_ = r.library.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
 }
 
 func (r *Replica) sendMessage(link Link, m wire.Message) {
@@ -147,42 +153,44 @@ func (r *Replica) sendMessage(link Link, m wire.Message) {
 	link.SendMessage(&r.scratch.outgoing)
 }
 
-func (r *Replica) sendLibraryMessage(m *raftpb.Message) {
-	link := r.findLink(m.GetTo())
-	if link == nil {
-		return
-	}
-	converted := wire.Message{
+func convertOutput(m *raftpb.Message) wire.Message {
+	return wire.Message{
 		Kind: wire.MessageKind(m.GetType()), To: m.GetTo(), Term: m.GetTerm(), Index: m.GetIndex(), LogTerm: m.GetLogTerm(),
 		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context, Entries: m.Entries,
 	}
-	if converted.Kind == kindHeartbeatResponse {
-		converted.Commit, converted.Reject = r.hardState.Commit, r.host.IsThrottled(r)
-	}
-	r.sendMessage(link, converted)
 }
 
+// sendToReplica drops a message whose recipient is on no known node.
+func (r *Replica) sendToReplica(m wire.Message) {
+	link := r.findLink(m.To)
+	if link == nil {
+		return
+	}
+	if m.Kind == kindHeartbeatResponse {
+		m.Commit, m.Reject = r.hardState.Commit, r.host.IsThrottled(r)
+	}
+	r.sendMessage(link, m)
+}
+
+// IsAcknowledgement reports whether a message confirms an append.
+func IsAcknowledgement(m *wire.Message) bool { return m.Kind == kindAppendResponse && !m.Reject }
+
 // ReleaseResponse delivers a response that waited for the log to be durable.
-func (r *Replica) ReleaseResponse(m *raftpb.Message) {
-	isAppendResponse := m.GetType() == raftpb.MsgAppResp
+func (r *Replica) ReleaseResponse(m *wire.Message) {
 	// Within one term, an acknowledged prefix is never replaced.
-	acknowledges := isAppendResponse && !m.GetReject() && m.GetTerm() == r.term
+	acknowledges := IsAcknowledgement(m) && m.Term == r.term
 	if acknowledges {
-		r.log.durableIndex = max(r.log.durableIndex, m.GetIndex())
+		r.log.durableIndex = max(r.log.durableIndex, m.Index)
 		r.log.evictEntries(r.appliedIndex)
 	}
-	if m.GetTo() != r.id {
-		r.sendLibraryMessage(m)
-		return
+	switch {
+	case m.To != r.id:
+		r.sendToReplica(*m)
+	case !r.active:
+	case acknowledges && r.leader != nil:
+		r.recordAcknowledgement(r.findMember(r.id), m.Index)
+	default:
+		m.From = r.id
+		r.stepMessage(nil, m, false)
 	}
-	if !r.active {
-		return
-	}
-	if acknowledges && r.leader != nil {
-		r.recordAcknowledgement(r.findMember(r.id), m.GetIndex())
-		return
-	}
-	r.needsReady = true
-	_ = r.raft.Step(m)
-	r.refreshRole()
 }

@@ -36,7 +36,7 @@ func (r *Replica) Process() {
 }
 
 func (r *Replica) handleReady() {
-	ready := r.raft.Ready()
+	ready := r.library.Ready()
 	if state := ready.HardState; state != nil {
 		r.hardState = logstore.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
 	}
@@ -57,17 +57,19 @@ func (r *Replica) handleReady() {
 		case raftpb.MsgStorageAppend:
 			for _, response := range m.Responses {
 				if response.GetType() == raftpb.MsgStorageAppendResp {
-					_ = r.raft.Step(response)
+					_ = r.library.Step(response)
 				} else {
-					r.host.HoldResponse(r, response)
+					r.host.HoldResponse(r, convertOutput(response))
 				}
 			}
 		case raftpb.MsgStorageApply:
-			r.applyCommitted(m)
+			if r.applyCommitted(m.Entries); r.active {
+				_ = r.library.Step(m.Responses[0])
+			}
 		case raftpb.MsgVote:
 			// The other voters alone can elect a candidate. If it then lost its
 			// unsynced term, it could lead that term twice, with different entries.
-			r.host.HoldResponse(r, m)
+			r.host.HoldResponse(r, convertOutput(m))
 		case raftpb.MsgSnap:
 			if to := r.findMember(m.GetTo()); to != nil && r.leader != nil {
 				r.startSnapshot(to)
@@ -77,16 +79,16 @@ func (r *Replica) handleReady() {
 				if to := r.findMember(m.GetTo()); to != nil {
 					to.sentIndex = m.GetIndex() + uint64(len(m.Entries))
 				}
-				r.sendLibraryMessage(m)
+				r.sendToReplica(convertOutput(m))
 			}
 		default:
-			r.sendLibraryMessage(m)
+			r.sendToReplica(convertOutput(m))
 		}
 	}
 }
 
-func (r *Replica) applyCommitted(m *raftpb.Message) {
-	for _, entry := range m.Entries {
+func (r *Replica) applyCommitted(entries []*raftpb.Entry) {
+	for _, entry := range entries {
 		if err := r.applyEntry(entry.GetIndex(), entry.GetTerm(), entry.GetType(), entry.Data); err != nil {
 			r.host.ReportDamage(err)
 			r.active = false
@@ -96,7 +98,6 @@ func (r *Replica) applyCommitted(m *raftpb.Message) {
 			r.finishProposal(entry)
 		}
 	}
-	_ = r.raft.Step(m.Responses[0])
 	r.log.evictEntries(r.appliedIndex)
 	r.releaseFollowerReads()
 }
@@ -115,7 +116,7 @@ func (r *Replica) applyEntry(index, term uint64, entryType raftpb.EntryType, dat
 	if err != nil {
 		return fmt.Errorf("apply index %d of shard %d: %w: %w", index, r.shard, err, disk.ErrCorrupt)
 	}
-	if checksumRequested && r.raft != nil {
+	if checksumRequested && r.isStarted {
 		r.host.ComputeChecksum(r)
 	}
 	return nil

@@ -10,7 +10,6 @@ package replica
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
@@ -60,7 +59,9 @@ type Replica struct {
 	shard   uint32
 	id      uint64
 
-	raft      *raft.RawNode
+	// library is nil during recovery and on a steady follower: see loadLibrary.
+	library   *raft.RawNode
+	isStarted bool
 	hardState logstore.HardState
 	log       logCache
 	// role, term and leaderID mirror the library after every call that can change them.
@@ -97,6 +98,8 @@ type Replica struct {
 	leader   *leadership
 	election electionTimer
 	follower followerReads
+	// backlog are the admitted tasks that StartTasks has not reached.
+	backlog queue[*Task]
 	// waiting are tasks that cannot start yet, in order of arrival.
 	waiting      []*Task
 	waitingTicks int
@@ -148,21 +151,13 @@ func (r *Replica) RecoverEntry(index, term uint64, entryType raftpb.EntryType, d
 }
 
 // Start ends recovery.
-func (r *Replica) Start() (err error) {
+func (r *Replica) Start() error {
 	if recovered := r.appliedIndex + uint64(len(r.log.entries)); recovered != r.log.lastIndex || r.appliedIndex != r.hardState.Commit {
 		return fmt.Errorf("replay shard %d: recovered up to index %d, but the log has last index %d and commit index %d: %w",
 			r.shard, recovered, r.log.lastIndex, r.hardState.Commit, disk.ErrCorrupt)
 	}
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: r.id, Storage: (*storage)(r), Applied: r.appliedIndex, Logger: libraryLogger{r.shard},
-		HeartbeatTick: 1, ElectionTick: checkQuorumTicks, PreVote: true, CheckQuorum: true,
-		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
-		// Unapplied entries are all in memory, so they are applied in one step.
-		MaxCommittedSizePerReady: math.MaxInt64,
-	})
-	r.term = r.hardState.Term
-	return err
+	r.term, r.isStarted = r.hardState.Term, true
+	return nil
 }
 
 // Activate lets the replica take part in Raft.
@@ -181,6 +176,7 @@ func (r *Replica) Deactivate() {
 	r.active = false
 	r.failFollowerReads()
 	r.restartWaiting()
+	r.StartTasks()
 }
 
 // IsActive reports whether the replica takes part in Raft.

@@ -60,6 +60,12 @@ func (c *logCache) getTerm(index uint64) uint64 {
 
 func (c *logCache) getFirstCachedIndex() uint64 { return c.lastIndex + 1 - uint64(len(c.entries)) }
 
+// getCachedEntries returns [low, high), which must be cached, without a copy.
+func (c *logCache) getCachedEntries(low, high uint64) []*raftpb.Entry {
+	first := c.getFirstCachedIndex()
+	return c.entries[low-first : high-first]
+}
+
 // appendEntries replaces the log from entries[0] on.
 func (c *logCache) appendEntries(entries []*raftpb.Entry) {
 	if first := entries[0].GetIndex(); first <= c.lastIndex {

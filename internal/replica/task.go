@@ -15,7 +15,10 @@ const (
 	// maxEntryBytes ends an entry. One request can take it past that.
 	maxEntryBytes = 256 << 10
 	// maxTaskCount keeps one hot or stuck shard from using the node's whole admission limit.
-	maxTaskCount = 8192
+	maxTaskCount = 16384
+	// taskQuotaBytes is about 30 small tasks. It bounds the time for which a hot
+	// shard keeps the worker from its other shards.
+	taskQuotaBytes = 16 << 10
 	// maxWaitingTicks bounds the wait for an election, a transfer or a flush.
 	maxWaitingTicks = 20
 	// maxFetchCount bounds the fetches that flushes can invalidate for one task.
@@ -69,7 +72,7 @@ func NewRedirect(leaderNodeID uint32) *onelogv1.Response {
 	return response
 }
 
-// SubmitTask starts a task. The replica ends every task with one Host.Reply.
+// SubmitTask queues a task for StartTasks. The replica ends every task with one Host.Reply.
 func (r *Replica) SubmitTask(task *Task) {
 	if r.taskCount++; task.Request.Scan != nil {
 		r.scanCount++
@@ -77,7 +80,18 @@ func (r *Replica) SubmitTask(task *Task) {
 		r.finishTask(task, kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "the shard has too many requests in progress"))
 		return
 	}
-	r.startTask(task)
+	r.backlog.push(task)
+}
+
+// StartTasks starts the oldest queued tasks, up to taskQuotaBytes, and reports
+// whether any remain. An inactive replica refuses them all.
+func (r *Replica) StartTasks() (hasBacklog bool) {
+	for size := 0; r.backlog.getCount() > 0 && (size < taskQuotaBytes || !r.active); {
+		task := r.backlog.pop()
+		size += task.Size
+		r.startTask(task)
+	}
+	return r.backlog.getCount() > 0
 }
 
 func (r *Replica) startTask(task *Task) {

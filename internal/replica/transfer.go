@@ -63,7 +63,7 @@ func (r *Replica) advanceTransfer() {
 	if target := r.findMemberOnNode(l.transfer.nodeID); target != nil && target.matchIndex == r.log.lastIndex {
 		l.transfer.started, l.transfer.ticks, r.needsReady = true, 0, true
 		r.reportAcknowledgement(target)
-		r.raft.TransferLeader(target.id)
+		r.library.TransferLeader(target.id)
 	}
 }
 
@@ -72,7 +72,7 @@ func (r *Replica) tickTransfer() (busy bool) {
 	t := &r.leader.transfer
 	if t.nodeID != 0 {
 		t.ticks++
-		if (t.started && r.raft.BasicStatus().LeadTransferee == 0) || (!t.started && t.ticks > drainTicks) {
+		if (t.started && r.library.BasicStatus().LeadTransferee == 0) || (!t.started && t.ticks > drainTicks) {
 			*t = transfer{cooldownTicks: transferCooldownTicks}
 			r.restartWaiting()
 		}

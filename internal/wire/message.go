@@ -67,19 +67,18 @@ func (d *Decoder) ReadEnvelope() (shard uint32, body []byte) {
 	return uint32(envelope >> 32), d.ReadRaw(int(uint32(envelope)))
 }
 
-// DecodeMessage overwrites m with a message whose byte fields alias body.
+// DecodeMessage overwrites m with a message whose byte fields alias body. It
+// reuses the array of m.Entries.
 func DecodeMessage(shard uint32, body []byte, m *Message) error {
 	d := NewDecoder(body)
 	header := d.ReadUint8()
 	m.Kind, m.Reject, m.Shard = MessageKind(header>>1), header&1 != 0, shard
 	m.From, m.To, m.Term, m.Index = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
 	m.LogTerm, m.Commit, m.RejectHint = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
-	m.Context, m.Entries = d.ReadBytes(), nil
-	if count := d.ReadCount(); count > 0 {
-		m.Entries = make([]*raftpb.Entry, count)
-		for offset := range m.Entries {
-			m.Entries[offset] = d.ReadEntry(m.Index + 1 + uint64(offset))
-		}
+	clear(m.Entries)
+	m.Context, m.Entries = d.ReadBytes(), m.Entries[:0]
+	for offset := range d.ReadCount() {
+		m.Entries = append(m.Entries, d.ReadEntry(m.Index+1+uint64(offset)))
 	}
 	return d.Err()
 }

@@ -26,7 +26,7 @@ var (
 
 // shiftFlushedIndex stores tables with an index that differs from that of their data.
 func shiftFlushedIndex(statement string) []replacement {
-	const flushCall = "if err := s.engine.Flush(ctx, batch);"
+	const flushCall = "group.Go(func() error { return s.checkReadError(s.engine.Flush(ctx, batch)) })"
 	return []replacement{{"internal/node/flush.go", flushCall, `batch = slices.Clone(batch)
 		for index := range batch {
 			batch[index].State = batch[index].State.CloneVT()
@@ -109,6 +109,11 @@ var mutations = []mutation{
 		name:         "request_votes_before_sync",
 		replacements: []replacement{{"internal/replica/ready.go", "case raftpb.MsgVote:", "case raftpb.MsgHup:"}},
 		tests:        []testName{{"internal/replica", "TestElection_LosesNoWriteWhenCandidateLosesItsUnsyncedTerm"}, randomFaultsTest},
+	},
+	{
+		name:         "append_without_log_matching",
+		replacements: []replacement{{"internal/replica/steady.go", " || m.LogTerm != r.log.getTerm(m.Index)", ""}},
+		tests:        []testName{{"internal/replica", "TestFollower_RejectsAppendAfterAnEntryOfAnotherTerm"}},
 	},
 	{
 		name:         "read_before_catch_up",

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+)
+
+func TestStartTasks_StartsOneQuotaPerCallAndRefusesTheRestAtDeactivation(t *testing.T) {
+	const tasksPerQuota = 4
+	g, leader := newLedGroup(t)
+	for range 5 * tasksPerQuota {
+		task := newTestTask("value")
+		task.Size = taskQuotaBytes / tasksPerQuota
+		leader.SubmitTask(task)
+	}
+	for callCount := 1; callCount <= 2; callCount++ {
+		require.True(t, leader.StartTasks())
+		g.runUntilIdle(connectAll)
+		require.Len(t, g.hosts[1].responses, callCount*tasksPerQuota)
+	}
+
+	leader.Deactivate()
+	require.Zero(t, leader.GetTaskCount())
+	for index, response := range g.hosts[1].responses {
+		require.Equal(t, index < 2*tasksPerQuota, response.Outcome == request.Applied)
+		require.NotEqual(t, request.Unknown, response.Outcome)
+	}
+}
