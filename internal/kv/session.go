@@ -15,8 +15,9 @@ const (
 	// refuses session writes that would not shrink the table.
 	maxSessionBytes = 32 << 20
 	// sessionOverhead and resultOverhead approximate the memory of the structs.
-	sessionOverhead = 128
-	resultOverhead  = 16
+	sessionOverhead      = 128
+	resultOverhead       = 16
+	maxCopiedResultCount = 32
 	// sweepIntervalMs is the shard time between scans for expired sessions.
 	sweepIntervalMs = 10_000
 )
@@ -77,7 +78,12 @@ func (s *session) dropAnswered(firstUnanswered uint64) {
 	for _, result := range s.results[:count] {
 		s.liveBytes -= int(result.size)
 	}
-	s.results = slices.Delete(s.results, 0, count)
+	// A copy keeps a short array reusable, but would cost a hot shard thousands of elements per write.
+	if len(s.results)-count <= maxCopiedResultCount {
+		s.results = slices.Delete(s.results, 0, count)
+	} else {
+		s.results = s.results[count:]
+	}
 
 	const slack = 256
 	if len(s.results) == 0 && cap(s.responses) <= slack {
