@@ -20,9 +20,11 @@ const (
 	// hedgeDelay is how long an endpoint may be silent before the next is tried too.
 	hedgeDelay   = 200 * time.Millisecond
 	fetchTimeout = 10 * time.Second
-	// Routing and cluster time are refreshed when they seem stale, but at most
-	// every minRefreshInterval and at least every maxRefreshInterval.
-	minRefreshInterval = 500 * time.Millisecond
+	// Routing and cluster time are refreshed when they seem stale, and at least every
+	// maxRefreshInterval. A refresh opens connections, so the pause after it doubles
+	// while they keep seeming stale but have not changed.
+	minRefreshPause    = 500 * time.Millisecond
+	maxRefreshPause    = 8 * time.Second
 	maxRefreshInterval = time.Minute
 )
 
@@ -31,20 +33,26 @@ func (c *Client) requestRefresh() {
 }
 
 func (c *Client) refreshRouting(ctx context.Context) {
-	for {
+	for pause := minRefreshPause; ; pause = min(2*pause, maxRefreshPause) {
+		waitStart, version := time.Now(), c.router.GetRoutingVersion()
 		select {
 		case <-c.staleRouting:
 		case <-time.After(maxRefreshInterval - rand.N(maxRefreshInterval/4)):
 		case <-ctx.Done():
 			return
 		}
+		isRepeat := time.Since(waitStart) < pause
 		addresses := append(c.router.GetAddresses(), c.endpoints...)
 		slices.Sort(addresses)
 		// After a failure the current routing stays, and requests report errors.
-		if routing, err := c.fetchRouting(ctx, slices.Compact(addresses)); err == nil {
+		routing, err := c.fetchRouting(ctx, slices.Compact(addresses))
+		if err == nil {
 			c.router.SetRouting(routing)
 		}
-		if clock.Sleep(ctx, minRefreshInterval) != nil {
+		if !isRepeat || err != nil || routing.Tentative || c.router.GetRoutingVersion() != version {
+			pause = minRefreshPause
+		}
+		if clock.Sleep(ctx, pause) != nil {
 			return
 		}
 	}

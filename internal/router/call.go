@@ -82,8 +82,10 @@ type call struct {
 
 // attempt is one transmission of a call. It is stale once the call withdraws it.
 type attempt struct {
-	call             *call
-	number           uint64
+	call   *call
+	number uint64
+	// id is the request ID on the stream.
+	id               uint64
 	allowsForwarding bool
 }
 

@@ -53,12 +53,7 @@ type link struct {
 	// dropConnection ends the current connection. It is nil until the first dial.
 	dropConnection context.CancelFunc
 
-	// flightMutex is shared only by the stream's two goroutines.
-	flightMutex sync.Mutex
-	// inFlight holds the attempts of the current stream, by request ID.
-	inFlight      map[uint64]attempt
-	nextID        uint64
-	inFlightCount atomic.Int64
+	inFlight flightTable
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {
@@ -106,7 +101,7 @@ func (l *link) startLink() {
 func (l *link) enqueueAttempt(a attempt) {
 	l.mutex.Lock()
 	l.queue = append(l.queue, a)
-	mustFire := l.trigger.Update(len(l.queue), int(l.inFlightCount.Load()))
+	mustFire := l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
 	l.mutex.Unlock()
 	if mustFire {
 		l.trigger.Fire()
@@ -115,7 +110,8 @@ func (l *link) enqueueAttempt(a attempt) {
 
 // checkLiveness is called while the started link owes a response.
 func (l *link) checkLiveness(now time.Duration) {
-	if pingedAt := time.Duration(l.pingedAt.Load()); pingedAt != 0 && now-pingedAt < pingTimeout ||
+	timeout := l.router.saturation.scaleTimeout(pingTimeout, now)
+	if pingedAt := time.Duration(l.pingedAt.Load()); pingedAt != 0 && now-pingedAt < timeout ||
 		!l.isUsable() || now-time.Duration(l.receivedAt.Load()) < pingDelay {
 		return
 	}
@@ -124,7 +120,7 @@ func (l *link) checkLiveness(now time.Duration) {
 	if l.pingedAt.CompareAndSwap(0, int64(now)) {
 		l.needsPing = true
 		l.trigger.Fire()
-	} else if pingedAt := l.pingedAt.Load(); now-time.Duration(pingedAt) >= pingTimeout {
+	} else if pingedAt := l.pingedAt.Load(); now-time.Duration(pingedAt) >= timeout {
 		l.markUnusable(now)
 		drop := l.dropConnection
 		time.AfterFunc(silenceTimeout, func() {
@@ -187,13 +183,7 @@ func (l *link) failAttempts(err error) {
 	l.queue, l.isDraining = nil, false
 	l.trigger.Reset()
 	l.mutex.Unlock()
-	// The stream's goroutines have ended.
-	for _, a := range l.inFlight {
-		attempts = append(attempts, a)
-	}
-	l.inFlight = nil
-	l.inFlightCount.Store(0)
-	for _, a := range attempts {
+	for _, a := range l.inFlight.takeAll(attempts) {
 		a.call.shard.handleResponse(a, l, nil, now)
 	}
 }

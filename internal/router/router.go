@@ -90,6 +90,7 @@ type Router struct {
 	outstandingBytes atomic.Int64
 	fullMessage      string
 	retryBudget      retryBudget
+	saturation       saturationDetector
 
 	retryCount, overloadCount, probeCount, batchCount atomic.Uint64
 }

@@ -187,8 +187,8 @@ func TestSubmit_ReportsUnknownOnlyForSentWritesWhenContextEnds(t *testing.T) {
 }
 
 func TestSubmit_EndsRequestBehindManyOlderOnes(t *testing.T) {
-	// A request within the window of 4,096 is sent, and one beyond it is not.
-	for olderCount, expectedOutcome := range map[int]onelogv1.Outcome{4095: request.Unknown, 5000: request.NotApplied} {
+	// A request within the window of 8,192 is sent, and one beyond it is not.
+	for olderCount, expectedOutcome := range map[int]onelogv1.Outcome{8191: request.Unknown, 9000: request.NotApplied} {
 		runTest(t, func(t *testing.T, f fixture) {
 			f.handleWrites(func(servertest.Attempt) {})
 			older := f.submitWrites(1, olderCount, 2*time.Second)
@@ -258,7 +258,7 @@ func TestSubmit_RefusesLocallyWhileShardIsSlowerThanArrivals(t *testing.T) {
 
 func TestSubmit_HoldsBurstBeyondWindowOfShard(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
-		const windowCount = 4096
+		const windowCount = 8192
 		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(100*time.Millisecond, a.Apply) })
 		sent, expiring, held := f.submitWrites(1, windowCount, time.Minute), f.submitWrites(1, 5, time.Millisecond), f.submitWrites(1, windowCount+1, time.Minute)
 		time.Sleep(90 * time.Millisecond)

@@ -15,7 +15,7 @@ import (
 
 // windowCallCount bounds a shard's calls that are sent. It is half of what a
 // leader admits, so a burst waits here instead of being refused.
-const windowCallCount = 4096
+const windowCallCount = 8192
 
 // shard holds the unanswered calls of one shard and what is known of its leader.
 // Sequence numbers are per shard, so a shard without a quorum makes no other

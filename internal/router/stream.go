@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -39,7 +40,7 @@ func (l *link) runStream(ctx context.Context, connection *grpc.ClientConn, waits
 		if err != nil {
 			return err
 		}
-		answered = l.receiveBatch(batch, answered[:0])
+		answered = l.receiveBatch(batch, answered[:0], isFirst)
 		if isFirst {
 			sender.Go(func() { l.sendBatches(ctx, stream) })
 		}
@@ -47,19 +48,16 @@ func (l *link) runStream(ctx context.Context, connection *grpc.ClientConn, waits
 }
 
 // receiveBatch passes responses to their shards. answered is a reusable buffer.
-func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) []attempt {
+func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, isFirst bool) []attempt {
 	now := l.router.getNow()
-	l.flightMutex.Lock()
-	for _, response := range batch.Responses {
-		answered = append(answered, l.inFlight[response.Id])
-		delete(l.inFlight, response.Id)
-	}
-	l.inFlightCount.Store(int64(len(l.inFlight)))
-	l.flightMutex.Unlock()
+	answered = l.inFlight.takeAnswered(batch.Responses, answered)
 
 	l.mutex.Lock()
 	l.receivedAt.Store(int64(now))
-	l.pingedAt.Store(0)
+	// The first message after a failure says nothing about saturation.
+	if pingedAt := l.pingedAt.Swap(0); pingedAt != 0 && (!isFirst || l.failure.Load() == nil) {
+		l.router.saturation.recordPing(l.nodeID, now-time.Duration(pingedAt), now)
+	}
 	if batch.Draining {
 		l.isDraining = true
 		l.markUnusable(now)
@@ -67,7 +65,7 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 	} else if !l.isUsable() && !l.isDraining && l.ctx.Err() == nil {
 		l.unusableSince.Store(0)
 	}
-	mustFire := l.trigger.Update(len(l.queue), int(l.inFlightCount.Load()))
+	mustFire := l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
 	l.mutex.Unlock()
 	if mustFire {
 		l.trigger.Fire()
@@ -109,41 +107,25 @@ func (l *link) sendBatches(ctx context.Context, stream grpc.ClientStream) {
 			return
 		}
 		attempts = slices.DeleteFunc(attempts, func(a attempt) bool { return !a.markSent() })
-		firstID := l.addInFlight(attempts)
+		l.inFlight.addAttempts(attempts)
 		if needsPing && stream.SendMsg(rpc.EncodedMessage{}) != nil {
 			return
 		}
 		for remaining := attempts; len(remaining) > 0; {
-			message, count := encodeBatch(remaining, firstID)
+			message, count := encodeBatch(remaining)
 			l.router.batchCount.Add(1)
 			if stream.SendMsg(message) != nil {
 				return
 			}
-			remaining, firstID = remaining[count:], firstID+uint64(count)
+			remaining = remaining[count:]
 		}
 		clear(attempts)
 	}
 }
 
-// addInFlight gives the attempts consecutive IDs, and returns the first.
-func (l *link) addInFlight(attempts []attempt) (firstID uint64) {
-	l.flightMutex.Lock()
-	defer l.flightMutex.Unlock()
-	if l.inFlight == nil {
-		l.inFlight = make(map[uint64]attempt)
-	}
-	firstID = l.nextID
-	for _, a := range attempts {
-		l.inFlight[l.nextID] = a
-		l.nextID++
-	}
-	l.inFlightCount.Store(int64(len(l.inFlight)))
-	return firstID
-}
-
 // encodeBatch encodes a RequestBatch with the first count attempts, at least one.
 // The ID follows the encoded request, and so overrides the caller's.
-func encodeBatch(attempts []attempt, firstID uint64) (message rpc.EncodedMessage, count int) {
+func encodeBatch(attempts []attempt) (message rpc.EncodedMessage, count int) {
 	allowsForwarding, size := attempts[0].allowsForwarding, 2
 	for count < min(len(attempts), request.MaxBatchRequestCount) && size < rpc.MaxBatchSize && attempts[count].allowsForwarding == allowsForwarding {
 		size += len(attempts[count].call.encoded) + maxFramingSize
@@ -151,12 +133,11 @@ func encodeBatch(attempts []attempt, firstID uint64) (message rpc.EncodedMessage
 	}
 	buffer := protowire.AppendTag(make([]byte, 0, size), rpc.BatchDisableForwardingField, protowire.VarintType)
 	buffer = protowire.AppendVarint(buffer, protowire.EncodeBool(!allowsForwarding))
-	for index, a := range attempts[:count] {
-		id := firstID + uint64(index)
+	for _, a := range attempts[:count] {
 		buffer = protowire.AppendTag(buffer, rpc.BatchRequestsField, protowire.BytesType)
-		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+protowire.SizeTag(rpc.RequestIDField)+protowire.SizeVarint(id)))
+		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+protowire.SizeTag(rpc.RequestIDField)+protowire.SizeVarint(a.id)))
 		buffer = append(buffer, a.call.encoded...)
-		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, rpc.RequestIDField, protowire.VarintType), id)
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, rpc.RequestIDField, protowire.VarintType), a.id)
 	}
 	return buffer, count
 }

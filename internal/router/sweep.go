@@ -117,7 +117,7 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 		c.link.checkLiveness(now)
 	}
 	switch isUsable := c.link.isUsable(); {
-	case isUsable && waited < slowCallDelay:
+	case isUsable && waited < s.router.saturation.scaleTimeout(slowCallDelay, now):
 	case c.acceptsFollower && (!isUsable || c.failureCount == 0):
 		c.withdrawAttempt()
 		c.failureCount++
