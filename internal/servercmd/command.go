@@ -31,6 +31,10 @@ import (
 // whole budget too.
 const gcPercent = 400
 
+// heapSampleBytes is the allocation per sample of the heap profile. The
+// runtime's default of 512 KiB costs 1% of the CPU at saturation.
+const heapSampleBytes = 8 << 20
+
 type serverOptions struct {
 	config     daemon.Config
 	configFile string
@@ -153,6 +157,7 @@ func (o *serverOptions) configureRuntime() {
 	if o.cpuCount > 0 {
 		runtime.GOMAXPROCS(o.cpuCount)
 	}
+	runtime.MemProfileRate = heapSampleBytes
 	// Huge pages round up, so they get only part of the budget.
 	adviseHugePages(o.config.Node.MemoryBudget * 7 / 8)
 	debug.SetMemoryLimit(o.config.Node.MemoryBudget)
