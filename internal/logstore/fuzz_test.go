@@ -26,8 +26,8 @@ func encodeSeedPayload() []byte {
 	batch.addNodeState([]byte("state"))
 	batch.records[2].kind, batch.records[3].kind = kindAppend, kindOverwrite
 	var payload []byte
-	for _, r := range batch.records {
-		payload, batch.bodies = appendRecord(payload, &r, batch.bodies[:r.bodySize]), batch.bodies[r.bodySize:]
+	for !batch.IsEmpty() {
+		payload = batch.encodeRecord(payload)
 	}
 	return payload
 }
@@ -78,7 +78,8 @@ func FuzzDecodeRecords(f *testing.F) {
 		}
 		var encoded []byte
 		for _, r := range records {
-			encoded = appendRecord(encoded, &r, r.getBody(newFrame(payload)))
+			body := r.getBody(newFrame(payload))
+			encoded = append(appendRecordHeader(encoded, &r), body...)
 		}
 		actual, _, err := indexPayload(encoded)
 		require.NoError(t, err)

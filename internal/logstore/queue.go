@@ -43,7 +43,7 @@ func (s *Store) Submit(batch *Batch) (ticket uint64) {
 		return q.lastTicket
 	}
 	q.lastTicket++
-	q.pendingBytes.Add(int64(len(batch.bodies) + len(batch.records)*typicalRecordHeaderSize))
+	q.pendingBytes.Add(int64(batch.bodySize + len(batch.records)*typicalRecordHeaderSize))
 	if q.pendingSince.IsZero() {
 		q.pendingSince = time.Now()
 		wakeup.Signal(q.wake)
@@ -52,6 +52,7 @@ func (s *Store) Submit(batch *Batch) (ticket uint64) {
 		batch.records[len(batch.records)-1].ticket = q.lastTicket
 		q.pending.records = append(q.pending.records, batch.records...)
 		q.pending.bodies = append(q.pending.bodies, batch.bodies...)
+		q.pending.sharedEntries = append(q.pending.sharedEntries, batch.sharedEntries...)
 	}
 	batch.clear()
 	return q.lastTicket

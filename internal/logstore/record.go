@@ -30,7 +30,9 @@ const (
 // record is one atomic change of the log. Its body, the encoded entries or the
 // node state, is in a separate buffer.
 type record struct {
-	kind         recordKind
+	kind recordKind
+	// isShared is set if the body is in Batch.sharedEntries. It is not stored.
+	isShared     bool
 	shard        uint32
 	bodyChecksum uint32
 	// bodyOffset is the body's offset in the frame. Encoding and decoding set it.
@@ -49,12 +51,12 @@ type record struct {
 
 func (r *record) getBody(frame []byte) []byte { return frame[r.bodyOffset:][:r.bodySize] }
 
-// appendRecord appends r and its body to frame, and sets r.bodyOffset.
-func appendRecord(frame []byte, r *record, body []byte) []byte {
+// appendRecordHeader appends r without its body to frame, and sets r.bodyOffset.
+func appendRecordHeader(frame []byte, r *record) []byte {
 	frame = binary.AppendUvarint(frame, r.entryCount<<recordKindBits|uint64(r.kind))
 	switch r.kind {
 	case kindNodeState:
-		frame = binary.AppendUvarint(frame, uint64(len(body)))
+		frame = binary.AppendUvarint(frame, uint64(r.bodySize))
 	case kindRemove:
 		frame = binary.AppendUvarint(frame, uint64(r.shard))
 	default:
@@ -71,7 +73,7 @@ func appendRecord(frame []byte, r *record, body []byte) []byte {
 		}
 	}
 	r.bodyOffset = len(frame)
-	return append(frame, body...)
+	return frame
 }
 
 // decodeRecords appends the records of a frame, which includes its header.

@@ -48,7 +48,7 @@ func (w *writer) run() {
 	defer s.queue.stop()
 	var batch Batch
 	for w.waitForBatch(&batch) {
-		if err := w.writeBatch(batch.records, batch.bodies); errors.Is(err, errWriterStopped) {
+		if err := w.writeBatch(batch); errors.Is(err, errWriterStopped) {
 			return
 		} else if err != nil {
 			s.fail(err)
@@ -83,8 +83,8 @@ func (w *writer) waitForBatch(batch *Batch) bool {
 }
 
 // writeBatch writes the records as one frame, unless they exceed the size of one.
-func (w *writer) writeBatch(records []record, bodies []byte) error {
-	s := w.store
+func (w *writer) writeBatch(remaining Batch) error {
+	s, records := w.store, remaining.records
 	if records[0].kind != kindNodeState {
 		w.enableTruncation()
 	}
@@ -94,7 +94,7 @@ func (w *writer) writeBatch(records []record, bodies []byte) error {
 		for count < len(records) && getFrameSizeBound(count+1, bodySize+records[count].bodySize) <= sizeLimit {
 			count, bodySize = count+1, bodySize+records[count].bodySize
 		}
-		frame, err := w.encodeFrame(records[:count], bodies[:bodySize])
+		frame, err := w.encodeFrame(&remaining, count, bodySize)
 		if err == nil {
 			err = w.writeFrame(frame, records[:count])
 		}
@@ -105,7 +105,7 @@ func (w *writer) writeBatch(records []record, bodies []byte) error {
 			return errWriterStopped
 		}
 		s.options.OnDurable()
-		records, bodies = records[count:], bodies[bodySize:]
+		records = remaining.records
 	}
 	if len(w.buffer) > maxFrameSize {
 		w.buffer = nil
@@ -128,18 +128,17 @@ func getFrameSizeBound(recordCount, bodySize int) int {
 	return frameHeaderSize + recordCount*maxRecordHeaderSize + bodySize
 }
 
-// encodeFrame returns a frame in w.buffer, with room for its header.
-func (w *writer) encodeFrame(records []record, bodies []byte) ([]byte, error) {
-	if size := int(alignToBlock(int64(getFrameSizeBound(len(records), len(bodies))))); size > len(w.buffer) {
+// encodeFrame moves recordCount records of batch to a frame in w.buffer, with room for its header.
+func (w *writer) encodeFrame(batch *Batch, recordCount, bodySize int) ([]byte, error) {
+	if size := int(alignToBlock(int64(getFrameSizeBound(recordCount, bodySize)))); size > len(w.buffer) {
 		w.buffer = disk.NewAlignedBuffer(max(size, min(2*size, maxFrameSize)))
 	}
 	frame := w.buffer[:frameHeaderSize]
-	for i := range records {
-		r := &records[i]
-		if err := w.advanceTail(r); err != nil {
+	for range recordCount {
+		if err := w.advanceTail(&batch.records[0]); err != nil {
 			return nil, err
 		}
-		frame, bodies = appendRecord(frame, r, bodies[:r.bodySize]), bodies[r.bodySize:]
+		frame = batch.encodeRecord(frame)
 	}
 	return frame, nil
 }

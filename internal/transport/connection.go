@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,10 @@ import (
 const (
 	handshakeTimeout = time.Second
 	readBufferSize   = 64 << 10
-	// maxRetainedBuffer is the largest send buffer that is kept for reuse.
+	// A send buffer above maxRetainedBuffer is released after retentionTicks without
+	// a frame that fills an eighth of it.
 	maxRetainedBuffer = 1 << 20
+	retentionTicks    = 10
 )
 
 // connection carries frames in both directions between two nodes.
@@ -134,6 +137,10 @@ func (c *connection) readFrames() error {
 func (c *connection) enqueueMessages(messages []byte) {
 	c.mutex.Lock()
 	if len(c.queue)+len(messages) <= maxQueueBytes {
+		if len(messages) > cap(c.queue)-len(c.queue) {
+			// append would grow a large buffer by only a quarter each time.
+			c.queue = slices.Grow(c.queue, len(c.queue)+len(messages))
+		}
 		c.queue = append(c.queue, messages...)
 	}
 	c.mutex.Unlock()
@@ -148,7 +155,7 @@ func (c *connection) requestFrame() {
 func (c *connection) writeFrames() {
 	defer c.close()
 	t := c.peer.transport
-	frame := make([]byte, frameHeaderSize)
+	frame, usedAt := make([]byte, frameHeaderSize), int64(0)
 	for {
 		select {
 		case <-c.wake:
@@ -171,7 +178,9 @@ func (c *connection) writeFrames() {
 		}
 		t.sentFrameCount.Add(1)
 		t.sentByteCount.Add(uint64(len(frame)))
-		if cap(frame) > maxRetainedBuffer {
+		if 8*len(frame) > cap(frame) {
+			usedAt = t.tickCount.Load()
+		} else if cap(frame) > maxRetainedBuffer && t.tickCount.Load()-usedAt > retentionTicks {
 			frame = make([]byte, frameHeaderSize)
 		}
 	}

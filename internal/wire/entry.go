@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // entryStorage holds an entry and the targets of its pointer fields, so that
@@ -26,6 +27,11 @@ func NewEntry(index, term uint64, entryType raftpb.EntryType, data []byte) *raft
 func AppendEntry(buffer []byte, entry *raftpb.Entry) []byte {
 	buffer = binary.AppendUvarint(buffer, entry.GetTerm()<<2|uint64(entry.GetType()))
 	return AppendBytes(buffer, entry.Data)
+}
+
+// GetEntrySize returns the number of bytes that AppendEntry appends.
+func GetEntrySize(entry *raftpb.Entry) int {
+	return protowire.SizeVarint(entry.GetTerm()<<2) + protowire.SizeBytes(len(entry.Data))
 }
 
 // ReadEntryFields reads what AppendEntry wrote, without allocating.
