@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dorellpay/onelog/internal/engine"
 )
 
@@ -13,6 +15,8 @@ const (
 	phaseCount = 32
 	// maxFlushCount bounds the shards of one ingestion.
 	maxFlushCount = 32
+	// maxParallelFlushCount bounds the concurrent ingestions of a worker whose flushes have fallen behind.
+	maxParallelFlushCount = 3
 	// flushRetryMs follows a flush that failed.
 	flushRetryMs = 500
 	// maxMemtableSize bounds the time to sort or copy one memtable.
@@ -165,12 +169,12 @@ func (s *store) writeTables(ctx context.Context, ticket uint64, requests []engin
 	if err := s.log.WaitDurable(ctx, ticket); err != nil {
 		return err
 	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelFlushCount)
 	for batch := range slices.Chunk(requests, maxFlushCount) {
-		if err := s.engine.Flush(ctx, batch); err != nil {
-			return s.checkReadError(err)
-		}
+		group.Go(func() error { return s.checkReadError(s.engine.Flush(ctx, batch)) })
 	}
-	return nil
+	return group.Wait()
 }
 
 func (w *worker) finishFlush(flushed []*hostedReplica, err error) {
