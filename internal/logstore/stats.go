@@ -44,6 +44,10 @@ func (s *Store) GetFlushCandidates() []uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	age := s.getMaxUnflushedAge() / 4 * 3
+	if pinned := s.index.findPinnedSegment(); pinned != nil && s.GetFlushLag() != FlushLagNone {
+		// The log may have stopped growing, so the shards that cause the lag must be among them.
+		age = min(age, s.index.getAge(pinned)-1)
+	}
 	if s.maintainer.getSpaceError() != nil {
 		age = min(age, s.index.getActiveSegment().dataSize)
 	}

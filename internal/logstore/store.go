@@ -32,6 +32,7 @@ var (
 
 // Store is the log of one node. It is safe for concurrent use.
 type Store struct {
+	flushLag  atomic.Uint32
 	options   Options
 	directory directory
 	// These hold the state at Open and never change.
@@ -189,7 +190,11 @@ func (s *Store) SetFlushedIndex(shard uint32, index uint64) {
 	if state := s.index.shards[shard]; state != nil {
 		state.flushedIndex = max(state.flushedIndex, index)
 	}
-	if len(s.index.movedSegments) > 0 {
+	isLagging := s.GetFlushLag() != FlushLagNone
+	if isLagging {
+		s.updateFlushLag()
+	}
+	if isLagging || len(s.index.movedSegments) > 0 {
 		wakeup.Signal(s.maintainer.wake)
 	}
 }

@@ -137,14 +137,19 @@ func (m *maintainer) moveEntries() error {
 	return nil
 }
 
+// getNextAge returns the age of a segment at the next rollover.
+func (s *Store) getNextAge(target *segment) int64 {
+	return s.index.getActiveSegment().logOffset + s.options.SegmentSize - target.logOffset
+}
+
 // planMove returns the segment to move from, or nil, and its unflushed extents.
 func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSource) {
 	s := m.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	nextLogOffset := s.index.getActiveSegment().logOffset + s.options.SegmentSize
+	s.updateFlushLag()
 	pinned = s.index.findPinnedSegment()
-	if pinned == nil || !m.canDrop(pinned) || nextLogOffset-pinned.logOffset <= s.getMaxUnflushedAge() {
+	if pinned == nil || !m.canDrop(pinned) || s.getNextAge(pinned) <= s.getMaxUnflushedAge() || s.GetFlushLag() != FlushLagNone {
 		return nil, nil, nil
 	}
 	// A moved file lacks a shard only if its flushed index is lower than before a restart.

@@ -76,10 +76,12 @@ func (w *worker) GetMedianClockOffset() (int64, bool) {
 func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
 
 func (w *worker) IsThrottled(r *replica.Replica) bool {
-	return w.store.logStalled.Load() || w.exceedsLimits(r, throttledPercent)
+	return w.store.logStalled.Load() || w.store.log.GetFlushLag() != logstore.FlushLagNone || w.exceedsLimits(r, throttledPercent)
 }
 
-func (w *worker) IsFull(r *replica.Replica) bool { return w.exceedsLimits(r, fullPercent) }
+func (w *worker) IsFull(r *replica.Replica) bool {
+	return w.store.log.GetFlushLag() == logstore.FlushLagFull || w.exceedsLimits(r, fullPercent)
+}
 
 func (w *worker) exceedsLimits(r *replica.Replica, percent int64) bool {
 	hosted := w.shards[r.GetShard()]
