@@ -34,6 +34,9 @@ const gcPercent = 400
 // heapSampleBytes is the allocation per sample of the heap profile. The
 // runtime's default of 512 KiB costs 1% of the CPU at saturation.
 const heapSampleBytes = 8 << 20
+// executableReserve exceeds the size of the executable. Its mapped pages are
+// resident, but the runtime's memory limit does not count them.
+const executableReserve = 48 << 20
 
 type serverOptions struct {
 	config     daemon.Config
@@ -158,9 +161,12 @@ func (o *serverOptions) configureRuntime() {
 		runtime.GOMAXPROCS(o.cpuCount)
 	}
 	runtime.MemProfileRate = heapSampleBytes
+	// The limit is soft, so 1/64 of the budget is left for the heap to exceed it.
+	budget := o.config.Node.MemoryBudget
+	limit := max(budget-budget/64-executableReserve, budget/2)
 	// Huge pages round up, so they get only part of the budget.
-	adviseHugePages(o.config.Node.MemoryBudget * 7 / 8)
-	debug.SetMemoryLimit(o.config.Node.MemoryBudget)
+	adviseHugePages(min(budget*7/8, limit))
+	debug.SetMemoryLimit(limit)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
