@@ -213,6 +213,10 @@ func (w *writer) writeFrame(frame []byte, records []record) error {
 	s.mutex.Unlock()
 	s.offset.Store(s.index.shardFrameNumber)
 	s.options.OnSync(duration, payloadSize)
+	if s.GetFlushLag() != FlushLagNone {
+		// The frame may have reset or removed the lagging shards, and no flush would follow.
+		wakeup.Signal(s.maintainer.wake)
+	}
 	return err
 }
 
