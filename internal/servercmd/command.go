@@ -34,6 +34,7 @@ const gcPercent = 400
 // heapSampleBytes is the allocation per sample of the heap profile. The
 // runtime's default of 512 KiB costs 1% of the CPU at saturation.
 const heapSampleBytes = 8 << 20
+
 // executableReserve exceeds the size of the executable. Its mapped pages are
 // resident, but the runtime's memory limit does not count them.
 const executableReserve = 48 << 20
