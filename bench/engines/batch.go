@@ -190,10 +190,10 @@ func (s *batchStore) getCounters() counters {
 	metrics := s.db.Metrics()
 	if !s.hasWAL {
 		// Pebble counts the batch bytes even when it does not log them.
-		metrics.WAL.BytesWritten = 0
+		metrics.WAL.BytesIn = 0
 	}
 	return counters{
-		wal: metrics.WAL.BytesWritten, flush: metrics.Levels[0].TableBytesFlushed + metrics.Levels[0].BlobBytesFlushed,
+		wal: metrics.WAL.BytesIn, flush: metrics.Levels[0].TableBytesFlushed + metrics.Levels[0].BlobBytesFlushed,
 		compaction: metrics.Total().TableBytesCompacted + metrics.Total().BlobBytesCompacted,
 		tableBytes: metrics.Table.Local.LiveSize + metrics.BlobFiles.Local.LiveSize, level0Depth: uint64(metrics.Levels[0].Sublevels),
 	}

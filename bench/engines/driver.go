@@ -201,7 +201,8 @@ func measureThread(total *atomic.Int64, work func() error) error {
 
 func evictTables(directory string, done <-chan struct{}) error {
 	for {
-		paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+		// The pattern matches tables (.sst) and blob files (.blob).
+		paths, err := filepath.Glob(filepath.Join(directory, "[0-9]*.[sb]*"))
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,7 @@ type config struct {
 	lookupSampling                            uint64
 	evictPageCache, keepExpired, uniformRanks bool
 	separateValues                            bool
+	holdSize                                  int
 	tuning                                    engine.Tuning
 }
 
@@ -36,7 +37,7 @@ func parseFlags() (config, error) {
 	flag.StringVar(&c.variant, "variant", "ingest", "ingest, wal (batches, WAL on) or nowal (batches, WAL off)")
 	flag.StringVar(&c.directory, "dir", "", "parent of the temporary data directory; must be on a real disk")
 	flag.StringVar(&c.profilePath, "cpu-profile", "", "file for a CPU profile of the measured writes")
-	flag.Uint64Var(&c.accountCount, "accounts", 1_100_000, "preloaded accounts, each with a balance and a hold (275 bytes)")
+	flag.Uint64Var(&c.accountCount, "accounts", 1_100_000, "preloaded accounts, each with a balance and a hold (75 bytes plus -hold-size)")
 	flag.Uint64Var(&c.warmupCount, "warmup", 15_000_000, "writes before the measurement")
 	flag.Uint64Var(&c.writeCount, "writes", 30_000_000, "measured writes")
 	flag.Int64Var(&c.memtableBudget, "memtable-budget", 192<<20, "bytes")
@@ -46,6 +47,7 @@ func parseFlags() (config, error) {
 	flag.BoolVar(&c.evictPageCache, "evict-page-cache", false, "evict the tables from the page cache every 2 s, to model a node with little memory")
 	flag.BoolVar(&c.keepExpired, "keep-expired", false, "never reclaim expired tokens")
 	flag.BoolVar(&c.separateValues, "separate-values", false, "wal and nowal: keep holds and tokens in blob files")
+	flag.IntVar(&c.holdSize, "hold-size", 200, "bytes of a hold's value")
 	flag.BoolVar(&c.uniformRanks, "uniform", false, "draw accounts uniformly")
 	flag.IntVar(&c.tuning.Level0Depth, "level0-depth", c.tuning.Level0Depth, "see engine.Tuning")
 	flag.Int64Var(&c.tuning.BaseLevelFactor, "base-level-factor", c.tuning.BaseLevelFactor, "see engine.Tuning")
@@ -58,8 +60,8 @@ func parseFlags() (config, error) {
 	if c.tuning.Compression = block.CompressionProfileByName(*compression); c.tuning.Compression == nil {
 		return c, fmt.Errorf("unknown compression %q", *compression)
 	}
-	if c.directory == "" || c.accountCount < shardCount || c.writeCount == 0 {
-		return c, fmt.Errorf("expected -dir, -accounts of at least %d and positive -writes", shardCount)
+	if c.directory == "" || c.accountCount < shardCount || c.writeCount == 0 || c.holdSize < 0 {
+		return c, fmt.Errorf("expected -dir, -accounts of at least %d, positive -writes and a -hold-size of at least 0", shardCount)
 	}
 	return c, nil
 }

@@ -29,7 +29,6 @@ const (
 	replicaCount      = 5
 	writesPerSecond   = 27_800
 	startTimeMs       = 1_800_000_000_000
-	holdSize          = 200
 	tokenSize         = 100
 	zipfExponent      = 0.99
 )
@@ -100,7 +99,7 @@ func (g *generator) makeBalance(account, version uint64) write {
 
 func (g *generator) makeHold(account, version uint64) write {
 	key := g.makeKey(account, "}/hold/5f3a9c0e71b2-0")
-	return g.makeWrite(account, key, keyspace.Record{Version: version, Value: g.fillValue(holdSize)})
+	return g.makeWrite(account, key, keyspace.Record{Version: version, Value: g.fillValue(g.holdSize)})
 }
 
 func (g *generator) makeToken(account, version, shardTime uint64) write {

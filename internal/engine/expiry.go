@@ -32,6 +32,11 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, err error) {
 		return false, nil
 	}
 	if shard.rewrite == nil {
+		// No compaction is running, and a failed one has reset discardedBytes. A
+		// remainder belongs to a bucket that has not ended yet.
+		discardedBytes := min(shard.discardedBytes.Load(), shard.histogram.expiredBytes)
+		shard.discardedBytes.Add(-discardedBytes)
+		shard.histogram.expiredBytes -= discardedBytes
 		expiredBytes, percent := shard.histogram.expiredBytes, e.tuning.ExpiredPercent
 		if e.isShortOfSpace.Load() {
 			percent /= 4
@@ -50,10 +55,11 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, err error) {
 
 func (e *Engine) rewriteChunk(shard *shard) error {
 	span, progress := shard.span, shard.rewrite
-	state, histogram, err := e.readState(span)
+	state, _, err := e.readState(span)
 	if err != nil {
 		return err
 	}
+	histogram := shard.histogram.cloneAt(state.GetShardTimeMs())
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
 	defer writer.removeTables()
 	excise := pebble.KeyRange{Start: progress.nextKey}
@@ -80,7 +86,8 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	writer.paths, progress.nextKey = nil, excise.End
 	if isLast {
 		shard.rewrite = nil
-		e.setHistogram(shard, histogram)
+		shard.discardedBytes.Store(0)
+		e.setExpiryState(shard, histogram, state)
 	}
 	e.updateStats(func(stats *Stats) { stats.ExpiryBytes += writer.size })
 	return nil

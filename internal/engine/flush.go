@@ -77,7 +77,7 @@ func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error
 	}
 	writer.paths = nil
 	for i, shard := range shards {
-		e.setHistogram(shard, histograms[i])
+		e.setExpiryState(shard, histograms[i], requests[i].State)
 	}
 	e.updateStats(func(stats *Stats) {
 		stats.FlushCount += uint64(len(requests))
@@ -94,6 +94,7 @@ func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushR
 	if count := request.Table.GetCount() - cursor.GetCount(); count > 0 {
 		return fmt.Errorf("%d keys are outside the span", count)
 	}
+	var discardableCount uint64
 	// The state key sorts first and holds the histogram, hence two passes.
 	for pass := *cursor; pass.GetCount() > 0; pass.Advance() {
 		key, value := pass.GetEntry()
@@ -102,19 +103,30 @@ func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushR
 			histogram.expiredBytes += uint64(len(key))
 		case expiresAt != 0:
 			histogram.addRecord(len(key)+len(value), expiresAt, shardTime)
+			if isDiscardable(key, value, expiresAt) {
+				discardableCount++
+			}
 		}
 	}
+	usesOperands := shard.chooseOperands(discardableCount)
 	if err := writer.addState(request.Span, request.State, histogram); err != nil {
 		return err
 	}
 	for ; cursor.GetCount() > 0; cursor.Advance() {
 		key, value := cursor.GetEntry()
-		if _, isLive := getExpiry(value, shardTime); !isLive {
-			value = nil
-		} else {
+		expiresAt, isLive := getExpiry(value, shardTime)
+		if isLive {
 			e.addFilterKey(shard, key)
+		} else {
+			value = nil
 		}
-		if err := writer.addEntry(key, value); err != nil {
+		var err error
+		if usesOperands && isDiscardable(key, value, expiresAt) {
+			err = writer.addOperand(key, value)
+		} else {
+			err = writer.addEntry(key, value)
+		}
+		if err != nil {
 			return err
 		}
 	}

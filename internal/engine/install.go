@@ -110,11 +110,13 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	defer shard.unlock()
 	shard.filter.Store(nil)
 	shard.flushedHashes = nil
+	shard.flushedTime.Store(0)
 	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{Start: i.span.StateKey, End: i.span.End}); err != nil {
 		return err
 	}
 	writer.paths, shard.rewrite = nil, nil
-	e.setHistogram(shard, histogram)
+	shard.discardedBytes.Store(0)
+	e.setExpiryState(shard, histogram, state)
 	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
 	return nil
 }

@@ -151,6 +151,10 @@ func (e *Engine) continueRewrite(shard *shard) *shard {
 func (e *Engine) handleMaintenanceError(err error) {
 	err = e.checkError(err)
 	e.scheduler.hasFailed.Store(true)
+	// A failed compaction has discarded nothing.
+	for _, shard := range *e.shards.Load() {
+		shard.discardedBytes.Store(0)
+	}
 	if e.ctx.Err() == nil {
 		e.options.Logger.Warn("table maintenance failed and will be retried", "error", err)
 	}

@@ -34,7 +34,19 @@ func TestEngine_MatchesModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		device := simdisk.New(1)
-		engine, log := openTestEngine(t, device)
+		// Without rewrites, compactions get every expired record.
+		expiredPercent := rapid.SampledFrom([]uint64{20, neverExpiredPercent}).Draw(t, "expiredPercent")
+		var engine *Engine
+		var log *callbackLog
+		openEngine := func() {
+			log = &callbackLog{}
+			options := makeOptions(device, log)
+			options.Tuning.ExpiredPercent, options.Tuning.BaseLevelFactor = expiredPercent, 8
+			var err error
+			engine, err = Open(options)
+			require.NoError(t, err)
+		}
+		openEngine()
 		defer func() { require.NoError(t, engine.Close()) }()
 		models := make([]shardModel, len(testSpans))
 		shardGenerator := rapid.IntRange(0, len(testSpans)-1)
@@ -105,7 +117,7 @@ func TestEngine_MatchesModel(t *testing.T) {
 				require.Zero(t, corruptionCount+failureCount)
 				device.Crash(simdisk.CrashMode(rapid.IntRange(0, 2).Draw(t, "mode")))
 				_ = engine.Close()
-				engine, log = openTestEngine(t, device)
+				openEngine()
 			},
 			"": func(t *rapid.T) {
 				for shard, span := range testSpans {

@@ -87,8 +87,12 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
-	if value == nil && err == nil {
+	if len(value) == 0 && err == nil {
 		r.engine.countMiss(shard)
+		return nil, nil
+	}
+	if expiresAt, _ := getExpiry(value, 0); shard != nil && isDiscardable(key, value, expiresAt) {
+		shard.discardableHitCount.Add(1)
 	}
 	return value, r.engine.checkError(err)
 }

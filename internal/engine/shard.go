@@ -28,11 +28,19 @@ type shard struct {
 	missCount  int64
 	// hasMisses is set by the first considerFilter.
 	hasMisses atomic.Bool
+	// flushedTime is at most the shard time in the state key.
+	flushedTime atomic.Uint64
+	// discardedBytes counts the expired values that compactions have discarded,
+	// and that histogram still includes.
+	discardedBytes atomic.Uint64
+	// discardableHitCount counts the lookups of discardable records since the last flush.
+	discardableHitCount atomic.Uint64
 
 	// lock serializes the flushes, installations and rewrite chunks of the
 	// span, and guards the fields below.
 	lock chan struct{}
-	// histogram equals the one in the state key. It is nil until that is read.
+	// histogram is the one in the state key, less the bytes discarded since. It
+	// is nil until that is read.
 	histogram *expiryHistogram
 	// rewrite is the rewrite in progress, if any.
 	rewrite *rewriteProgress
@@ -57,7 +65,7 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.setHistogram(shard, histogram)
+	e.setExpiryState(shard, histogram, state)
 	return state, nil
 }
 
@@ -96,9 +104,10 @@ func (e *Engine) lockShard(ctx context.Context, span keyspace.Span) (*shard, err
 
 func (s *shard) unlock() { <-s.lock }
 
-// setHistogram records the stored histogram of a locked shard.
-func (e *Engine) setHistogram(shard *shard, histogram *expiryHistogram) {
+// setExpiryState records the durable histogram and shard time of a locked shard.
+func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state *nodev1.AppliedState) {
 	shard.histogram = histogram
+	shard.flushedTime.Store(state.GetShardTimeMs())
 	if histogram.expiredBytes >= e.tuning.MinExpiredBytes {
 		e.scheduler.addExpiryCandidate(shard)
 	}

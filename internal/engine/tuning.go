@@ -67,9 +67,11 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		FS:                 e.fs,
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
-		CacheSize:          e.options.CacheSize - e.options.CacheSize/filterCacheDivisor,
-		MemTableSize:       64 << 10,
-		MaxOpenFiles:       16 << 10,
+		// Pebble refuses a table with another merger name, even without operands.
+		Merger:       &pebble.Merger{Name: pebble.DefaultMerger.Name, Merge: e.newRecordMerger},
+		CacheSize:    e.options.CacheSize - e.options.CacheSize/filterCacheDivisor,
+		MemTableSize: 64 << 10,
+		MaxOpenFiles: 16 << 10,
 		// tableFile starts the writeback.
 		BytesPerSync:        math.MaxInt,
 		MaxManifestFileSize: 1 << 20,

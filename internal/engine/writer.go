@@ -47,6 +47,10 @@ func (w *tableWriter) addEntry(key, value []byte) error {
 	return w.writer.Set(key, value)
 }
 
+// addOperand adds a record whose value a compaction may discard: see
+// recordMerger. It follows addState.
+func (w *tableWriter) addOperand(key, value []byte) error { return w.writer.Merge(key, value) }
+
 // addState adds the state key of span, and stamps the table with state.Index.
 func (w *tableWriter) addState(span keyspace.Span, state *nodev1.AppliedState, histogram *expiryHistogram) error {
 	value, err := encodeState(storedState{span.Shard, histogram, state})
