@@ -27,6 +27,7 @@ func getTestTuning() Tuning {
 	tuning := GetDefaultTuning()
 	tuning.Level0Depth, tuning.TableSize, tuning.BlockSize = 2, 2<<10, 512
 	tuning.MinExpiredBytes, tuning.RewriteChunkSize, tuning.MinMissCount = 1, 3<<10, 1
+	tuning.BaseLevelFactor = 32
 	return tuning
 }
 

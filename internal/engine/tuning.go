@@ -16,8 +16,7 @@ const (
 
 	defaultCacheSize = 64 << 20
 	// maxFlushRoundSize is about what the default replay budget lets all shards
-	// accumulate between flushes, however large the memtable budget. A base level
-	// sized for more makes level 0 compact straight into the last level.
+	// accumulate between flushes, however large the memtable budget.
 	maxFlushRoundSize = 192 << 20
 
 	// The free-space reserve is the disk size over reserveDivisor, at most maxReserve.
@@ -31,6 +30,7 @@ type Tuning struct {
 	// Level0Depth is the number of overlapping flushes that starts a compaction.
 	Level0Depth int
 	// BaseLevelFactor is the size of the level below 0, in memtable budgets.
+	// Each compaction of level 0 copies that level, so it is about as small as level 0.
 	BaseLevelFactor int64
 	TableSize       int64
 	// BlockSize is the size of a data block, and half that of an index block.
@@ -50,7 +50,7 @@ type Tuning struct {
 func GetDefaultTuning() Tuning {
 	return Tuning{
 		Level0Depth:      12,
-		BaseLevelFactor:  32,
+		BaseLevelFactor:  2,
 		TableSize:        8 << 20,
 		BlockSize:        16 << 10,
 		Compression:      sstable.MinLZCompression,
