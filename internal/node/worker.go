@@ -9,13 +9,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/logstore"
 	"github.com/dorellpay/onelog/internal/replica"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
-	"os"
 )
 
 // idleInterval is the time between ticks while no replica has a timeout running.
@@ -81,12 +79,10 @@ type worker struct {
 	// links is indexed by node ID, and unsent lists those with queued messages.
 	links, unsent []*link
 
-	spare      inbox
-	touched    uint64
-	prefetcher kv.Prefetcher
-	scratch    replica.Scratch
-	message    wire.Message
-	batch      logstore.Batch
+	spare   inbox
+	scratch replica.Scratch
+	message wire.Message
+	batch   logstore.Batch
 	// held is in ticket order. The responses from submittedCount on have no ticket yet.
 	held           []heldResponse
 	submittedCount int
@@ -231,19 +227,6 @@ func (w *worker) runTasks(input *inbox) {
 	for _, job := range input.reads {
 		w.resumeTasks(job)
 	}
-	if xpPrefetch && len(input.tasks) < 1000 {
-		for _, task := range input.tasks {
-			if hosted := w.shards[task.Shard]; hosted != nil && len(task.Request.Operations) > 0 {
-				w.touched += uint64(task.Request.Operations[0].Key[0]) + task.Request.Session.GetSequence() + hosted.GetState().TouchState()
-			}
-		}
-		for _, task := range input.tasks {
-			if hosted := w.shards[task.Shard]; hosted != nil {
-				w.prefetcher.AddTask(hosted.GetState(), &task.Task)
-			}
-		}
-		w.prefetcher.LoadKeys()
-	}
 	for _, task := range input.tasks {
 		if hosted := w.shards[task.Shard]; hosted != nil {
 			if hosted.SubmitTask(task); !hosted.runnable {
@@ -266,10 +249,7 @@ func (w *worker) runTasks(input *inbox) {
 
 func (w *worker) handleFrame(received frame) {
 	source, m := w.getLink(received.nodeID), &w.message
-	for decoder, count := wire.NewDecoder(received.messages), 0; decoder.Len() > 0; count++ {
-		if count%32 == 0 && xpPrefetch {
-			w.prefetchMessages(decoder)
-		}
+	for decoder := wire.NewDecoder(received.messages); decoder.Len() > 0; {
 		shard, body := decoder.ReadEnvelope()
 		if w.store.getWorkerIndex(shard) != w.index {
 			continue
@@ -402,23 +382,4 @@ func (w *worker) refuseRemaining() {
 	}
 	w.runTasks(w.takeInbox())
 	w.deliverReplies()
-}
-
-var xpPrefetch = os.Getenv("XP_PRE") != ""
-
-func (w *worker) prefetchMessages(decoder wire.Decoder) {
-	var buffer [32]*hostedReplica
-	replicas := buffer[:0]
-	for count := 0; count < len(buffer) && decoder.Len() > 0; count++ {
-		if shard, _ := decoder.ReadEnvelope(); int(shard) < len(w.shards) && w.shards[shard] != nil {
-			replicas = append(replicas, w.shards[shard])
-		}
-	}
-	for _, hosted := range replicas {
-		w.touched += hosted.Touch() + uint64(hosted.flush.usage.log)
-	}
-	for _, hosted := range replicas {
-		hosted.PrefetchApply(&w.prefetcher)
-	}
-	w.prefetcher.LoadKeys()
 }
