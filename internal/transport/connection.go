@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +21,6 @@ const (
 	maxRetainedBuffer = 1 << 20
 	retentionTicks    = 10
 )
-
-var xpInline = os.Getenv("XP_INLINE") != ""
 
 // connection carries frames in both directions between two nodes.
 type connection struct {
@@ -139,16 +136,6 @@ func (c *connection) readFrames() error {
 // enqueueMessages drops the messages if the queue is full. Raft sends them again.
 func (c *connection) enqueueMessages(messages []byte) {
 	c.mutex.Lock()
-	if xpInline {
-		t := c.peer.transport
-		frame := append(c.queue[:frameHeaderSize], messages...)
-		sealFrame(frame, frameHeader{flags: Flags(t.flags.Load()) | flagRequired, wallTime: t.config.Clock.GetUnixMilli(), logOffset: t.config.Log.GetPosition().Offset})
-		_, _ = c.socket.Write(frame)
-		t.sentFrameCount.Add(1)
-		c.queue = frame[:frameHeaderSize]
-		c.mutex.Unlock()
-		return
-	}
 	if len(c.queue)+len(messages) <= maxQueueBytes {
 		if len(messages) > cap(c.queue)-len(c.queue) {
 			// append would grow a large buffer by only a quarter each time.

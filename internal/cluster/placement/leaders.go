@@ -1,19 +1,10 @@
 package placement
 
-import (
-	"os"
-	"slices"
-)
+import "slices"
 
 // balanceLeaders gives every shard an active preferred leader, and balances the
 // leader counts of data shards as evenly as the replica sets allow.
 func (l *layout) balanceLeaders() {
-	if os.Getenv("XP_CONC") != "" {
-		for shard, members := range l.shards {
-			l.setLeader(shard, slices.Min(members))
-		}
-		return
-	}
 	ledShards := make([][]int, len(l.nodes))
 	var unassigned []int
 	for shard, members := range l.shards {
