@@ -51,11 +51,11 @@ type Config struct {
 	SnapshotRate                                        int64
 	WorkerCount                                         int
 
-	// MaxCyclePause lets a busy worker pause between cycles, so that each cycle
-	// carries more. With 45 nodes on 32 cores, 8 ms raises saturation by
-	// about a third. It is off by default, because a node with cores of its own
-	// would only gain latency. Set it when nodes compete for cores. See
-	// journal/group-commit.md.
+	// MaxCyclePause lets a busy worker hold its output during a sync and pause
+	// between cycles, so that each cycle carries more. With 45 nodes on 32 cores,
+	// 8 ms raises saturation by about half. It is off by default, because on a node
+	// with cores of its own it adds 60% to the median latency. Set it when nodes
+	// compete for cores. See journal/group-commit.md.
 	MaxCyclePause time.Duration
 	// SpareSyncDelay lets the replicas that a majority does not need sync less
 	// often. 10 ms saves 30 to 40% of the log's padding. It is off by default,

@@ -15,17 +15,21 @@ const (
 	spareRotationMs = 60_000
 )
 
-// pacer decides when a worker's cycle ends.
+// pacer decides when a worker's cycle ends. By default that is after each batch
+// of input: appends that arrive during a sync share the next one.
 //
-// While the worker's last submission is being synced, a new one could not start
-// anyway. The worker keeps taking input, and holds its output until the sync
-// ends. Appends, acknowledgements and read confirmations then share one frame
-// per peer, with no timer, and an idle worker never waits.
+// With Config.MaxCyclePause, the worker trades latency for fewer cycles. It holds
+// its output while its last submission is being synced, so that appends,
+// acknowledgements and read confirmations share one frame per peer, and it pauses
+// after a long cycle.
 type pacer struct {
+	// maxPause is Config.MaxCyclePause.
+	maxPause time.Duration
+
 	ticket     uint64
 	submitTime int64
 
-	// inputTime and busyDuration measure the current cycle, if pauses are on.
+	// inputTime and busyDuration measure the current cycle.
 	inputTime    time.Time
 	busyDuration time.Duration
 	// hasPaused is set from a pause until the next input has been taken.
@@ -38,7 +42,11 @@ type pacer struct {
 	syncTimer    *time.Timer
 }
 
-func (p *pacer) beginInput() { p.inputTime = time.Now() }
+func (p *pacer) beginInput() {
+	if p.maxPause > 0 {
+		p.inputTime = time.Now()
+	}
+}
 
 func (p *pacer) recordSubmission(ticket uint64, now int64) { p.ticket, p.submitTime = ticket, now }
 
@@ -46,6 +54,9 @@ func (p *pacer) isSyncing(w *worker) bool { return p.ticket > w.store.log.GetDur
 
 // defersOutput reports whether the cycle goes on. A sync or a read job then wakes the worker.
 func (p *pacer) defersOutput(w *worker) bool {
+	if p.maxPause == 0 {
+		return false
+	}
 	p.busyDuration += time.Since(p.inputTime)
 	p.inputTime = time.Now()
 	// After a pause, the requests that need a read would otherwise wait for the next one.
@@ -58,10 +69,10 @@ func (p *pacer) defersOutput(w *worker) bool {
 // time for which other processes had the core.
 // Queued tasks postpone the pause.
 func (p *pacer) endCycle(w *worker) {
-	if len(w.runnable) > 0 {
+	if p.maxPause == 0 || len(w.runnable) > 0 {
 		return
 	}
-	pause := min(pauseFactor*(p.busyDuration+time.Since(p.inputTime)), w.store.config.MaxCyclePause)
+	pause := min(pauseFactor*(p.busyDuration+time.Since(p.inputTime)), p.maxPause)
 	if p.busyDuration, p.hasPaused = 0, pause >= minCyclePause; p.hasPaused {
 		time.Sleep(pause)
 	}

@@ -104,7 +104,7 @@ func newWorker(s *store, index int) *worker {
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
 	}
 	w.flusher.initialize(s.config)
-	w.pacer.syncTimer = time.NewTimer(0)
+	w.pacer = pacer{maxPause: s.config.MaxCyclePause, syncTimer: time.NewTimer(0)}
 	return w
 }
 

@@ -132,7 +132,8 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
-			SpareSyncDelay: options.spareSyncDelay,
+			// Every other node holds its output during a sync.
+			SpareSyncDelay: options.spareSyncDelay, MaxCyclePause: time.Duration(n.id%2) * 8 * time.Millisecond,
 			HoldFlush: func(shard uint32) bool {
 				// This runs on a worker, so a sleep acts like a descheduled thread.
 				time.Sleep(n.drawLatency(time.Duration(n.maxWorkerDelay.Load())))
