@@ -56,7 +56,7 @@ var scenarios = []scenario{
 	{"failed-sync", "a node's syncs fail", newFailover(failSyncs), nil},
 	{"full-disk", "all disks are full, and then have space again", runFullDisk, []string{"--duration=40s", "--timeout=5s"}},
 	{"overload", "three times the capacity, and then the normal rate", runOverload, []string{"--duration=20s", "--clients=4"}},
-	{"hot-shard", "a second load saturates one key", runHotShard, nil},
+	{"hot-shard", "a second load gives one key 100,000 writes/s, and then saturates it", runHotShard, nil},
 	{"no-quorum", "some shards lose their majority", runNoQuorum, []string{"--nodes=10", "--shards=334", "--timeout=5s"}},
 	{"clock-jump", "a node's clock jumps a day ahead, and then a day behind", runClockJump, nil},
 }

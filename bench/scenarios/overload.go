@@ -21,6 +21,8 @@ const (
 	isolationLimit = 1.5
 	// overloadGeneratorRate is the write rate of one generator, with slack.
 	overloadGeneratorRate = 150_000
+	// hotKeyRate is the required rate of increments on one key.
+	hotKeyRate = 100_000
 )
 
 // runOverload gives each node one core, so that one host can generate three times their capacity.
@@ -67,11 +69,16 @@ func runHotShard(r *run) {
 	hot := keyspace.GetShard(keyspace.GetSlot(fmt.Appendf(nil, "{acct:%d}", sideFirstKey)), r.connection.ShardCount)
 	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != hot })
 	r.runPhase(phaseBefore, r.baseline)
-	hotLoad := r.startSideLoad(bench.Config{Workload: "hot-key", GeneratorCount: 1})
+	hotLoad := r.startSideLoad(bench.Config{Workload: "hot-key", GeneratorCount: 1, Rate: hotKeyRate})
+	r.runPhase("hot", r.load.Duration)
+	r.beginPhase("switch")
+	r.finishSideLoad(hotLoad)
+	hotLoad = r.startSideLoad(bench.Config{Workload: "hot-key", GeneratorCount: 1})
 	r.runPhase(phaseFault, r.load.Duration)
 	r.beginPhase(phaseRecovery)
 	r.addFigure("hot_key_writes_per_second", r.finishSideLoad(hotLoad).WritesPerSecond)
 	r.finishLoad()
+	r.addSlowdownTarget("unsaturated", r.Load.GetPhase(phaseBefore).SubsetWriteLatency, r.Load.GetPhase("hot").SubsetWriteLatency, isolationLimit)
 	r.addSubsetTarget(isolationLimit)
 	r.addUpperTarget("elections", r.getCounter(phaseFault, "elections"), 0)
 }
