@@ -264,6 +264,9 @@ func (w *worker) handleFrame(received frame) {
 			// Processing at once finds the replica's state still in the CPU cache.
 			if hosted.HandleMessage(source, m); hosted.HasOutput() {
 				w.processReplica(hosted)
+			} else if replica.IsFromLeader(m.Kind) {
+				// A steady follower applies entries without any output.
+				w.flusher.updateUsage(hosted)
 			}
 		case replica.IsFromLeader(m.Kind) && m.To > w.getHighestReplicaID(shard):
 			source.SendMessage(&wire.Message{Kind: wire.KindReplicaMissing, Shard: shard, From: m.To, To: m.From, Term: m.Term})
