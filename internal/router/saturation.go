@@ -11,6 +11,8 @@ const (
 	maxTimeoutShift = 4
 	// saturationLifetime is how long timeouts stay longer after a late answer.
 	saturationLifetime = 3 * time.Second
+	// promptLatency is the latency of a ping below which the node is not saturated.
+	promptLatency = 10 * time.Millisecond
 )
 
 // saturationDetector lengthens the router's timeouts while different nodes answer
@@ -18,7 +20,8 @@ const (
 // and new connections would prolong. A single slow node changes nothing, so
 // failover from it stays fast. See journal/many-clients.md.
 type saturationDetector struct {
-	shift, expiresAt atomic.Int64
+	// promptAt is the time of the latest answer within promptLatency.
+	shift, expiresAt, promptAt atomic.Int64
 
 	mutex      sync.Mutex
 	lateNodeID uint32
@@ -38,6 +41,13 @@ func (d *saturationDetector) scaleTimeout(timeout, now time.Duration) time.Durat
 
 // recordPing notes the time that a node took to answer a ping.
 func (d *saturationDetector) recordPing(nodeID uint32, latency, now time.Duration) {
+	if latency < promptLatency {
+		d.promptAt.Store(int64(now))
+	}
+	// Another node answered promptly meanwhile, so this one was paused or partitioned.
+	if promptAt := time.Duration(d.promptAt.Load()); promptAt != 0 && now-promptAt < latency {
+		return
+	}
 	shift := d.getShift(now)
 	// An answer that a shorter timeout would have missed keeps the present one.
 	if latency < pingTimeout<<max(shift-1, 0) {
