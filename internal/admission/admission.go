@@ -10,7 +10,10 @@ const (
 	minLimit = 32
 	// windowMs is the time that a shard may need for its backlog.
 	windowMs = 200
-	// overloadWindowCount consecutive windows with a longer backlog are overload.
+	// A backlog starts to count at backlogFactor times that, so a node that is
+	// merely slow for a few seconds, as during compactions, refuses nothing.
+	backlogFactor = 3
+	// overloadWindowCount consecutive windows with such a backlog are overload.
 	// One stall of any length extends over at most two.
 	overloadWindowCount = 3
 )
@@ -61,7 +64,7 @@ func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
 		*l = Limiter{windowStart: nowMs}
 	} else if elapsed >= windowMs && l.finishedCount > 0 {
 		next := Limiter{windowStart: nowMs, limit: max(int(int64(l.finishedCount)*windowMs/elapsed), minLimit)}
-		if l.refusedCount > 0 || requestCount > next.limit {
+		if l.refusedCount > 0 || requestCount > backlogFactor*next.limit {
 			next.backlogCount = l.backlogCount + 1
 		}
 		*l = next

@@ -51,3 +51,11 @@ func TestLimiter_RefusesNothingAfterStallOfAnyPhaseAndLength(t *testing.T) {
 		}
 	}
 }
+
+func TestLimiter_RefusesNothingWhileALongBacklogDoesNotGrow(t *testing.T) {
+	const serviceCount, latencyTicks = 100, 10
+	var m queueModel
+	refusedCount := m.runTicks(1, (latencyTicks+1)*serviceCount, serviceCount)
+	require.Zero(t, refusedCount+m.runTicks(200, serviceCount, serviceCount))
+	require.Equal(t, latencyTicks*serviceCount, m.requestCount)
+}
