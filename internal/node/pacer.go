@@ -11,17 +11,19 @@ const (
 	maxPacingDelay = 20 * time.Millisecond
 	// pauseFactor is the length of a pause, in durations of the cycle before it.
 	pauseFactor = 2
+	busyWindow  = 20 * time.Millisecond
+	busyPercent = 75
 	// spareRotationMs is how long the same nodes are spare, which evens out wear.
 	spareRotationMs = 60_000
 )
 
-// pacer decides when a worker's cycle ends. By default that is after each batch
-// of input: appends that arrive during a sync share the next one.
+// pacer decides when a worker's cycle ends. Normally that is after each batch of
+// input: appends that arrive during a sync share the next one.
 //
-// With Config.MaxCyclePause, the worker trades latency for fewer cycles. It holds
-// its output while its last submission is being synced, so that appends,
-// acknowledgements and read confirmations share one frame per peer, and it pauses
-// after a long cycle.
+// A worker that is short of CPU trades latency for fewer cycles. It holds its
+// output while its last submission is being synced, so that appends,
+// acknowledgements and read confirmations share one frame per peer. With
+// Config.MaxCyclePause it always does, and also pauses after a long cycle.
 type pacer struct {
 	// maxPause is Config.MaxCyclePause.
 	maxPause time.Duration
@@ -29,9 +31,12 @@ type pacer struct {
 	ticket     uint64
 	submitTime int64
 
-	// inputTime and busyDuration measure the current cycle.
-	inputTime    time.Time
-	busyDuration time.Duration
+	// inputTime is the start of the latest work. busyDuration is the work of the
+	// current cycle, and windowDuration that since windowStart.
+	inputTime, windowStart       time.Time
+	busyDuration, windowDuration time.Duration
+	// isBusy is set if the worker was busy for over busyPercent of the last window.
+	isBusy bool
 	// hasPaused is set from a pause until the next input has been taken.
 	hasPaused bool
 
@@ -42,9 +47,17 @@ type pacer struct {
 	syncTimer    *time.Timer
 }
 
-func (p *pacer) beginInput() {
-	if p.maxPause > 0 {
-		p.inputTime = time.Now()
+func (p *pacer) beginInput() { p.inputTime = time.Now() }
+
+// recordWork counts the time since the last call or beginInput, which includes
+// the time for which other processes had the core.
+func (p *pacer) recordWork() {
+	now := time.Now()
+	duration := now.Sub(p.inputTime)
+	p.inputTime, p.busyDuration, p.windowDuration = now, p.busyDuration+duration, p.windowDuration+duration
+	if elapsed := now.Sub(p.windowStart); elapsed >= busyWindow {
+		p.isBusy = p.windowDuration > elapsed/100*busyPercent
+		p.windowStart, p.windowDuration = now, 0
 	}
 }
 
@@ -54,25 +67,22 @@ func (p *pacer) isSyncing(w *worker) bool { return p.ticket > w.store.log.GetDur
 
 // defersOutput reports whether the cycle goes on. A sync or a read job then wakes the worker.
 func (p *pacer) defersOutput(w *worker) bool {
-	if p.maxPause == 0 {
+	if p.maxPause == 0 && !p.isBusy {
 		return false
 	}
-	p.busyDuration += time.Since(p.inputTime)
-	p.inputTime = time.Now()
+	p.recordWork()
 	// After a pause, the requests that need a read would otherwise wait for the next one.
 	awaitsReads := p.hasPaused && len(w.fetches) > 0
 	p.hasPaused = false
 	return awaitsReads || (p.isSyncing(w) && w.now < p.submitTime+maxDeferralMs)
 }
 
-// endCycle pauses in proportion to the cycle's duration, which includes the
-// time for which other processes had the core.
-// Queued tasks postpone the pause.
+// endCycle pauses in proportion to the cycle's duration. Queued tasks postpone the pause.
 func (p *pacer) endCycle(w *worker) {
-	if p.maxPause == 0 || len(w.runnable) > 0 {
+	if p.recordWork(); len(w.runnable) > 0 {
 		return
 	}
-	pause := min(pauseFactor*(p.busyDuration+time.Since(p.inputTime)), p.maxPause)
+	pause := min(pauseFactor*p.busyDuration, p.maxPause)
 	if p.busyDuration, p.hasPaused = 0, pause >= minCyclePause; p.hasPaused {
 		time.Sleep(pause)
 	}
