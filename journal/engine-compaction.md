@@ -19,6 +19,8 @@ The first estimates of the engine's wear came from under 1 GB of data. Compactio
 
 ## Results
 
+These predate the smaller base level below, and the discarding of expired values (`expiry.md`). `double-logging.md` repeats the comparison on real clusters, where the gain is smaller.
+
 Small size: 1.1 million accounts, about 700 MB of tables, three alternating runs. The conventional compaction figure varies because a run spans few compaction cycles.
 
 | Variant | WAL | Flush | Compaction | Expiry | Device | With log | CPU µs |
@@ -76,7 +78,7 @@ Small size, one change at a time, from 4 KiB blocks and MinLZ:
 | Zstandard | 94 | 5.9 | Not taken: 3% of the total with the log, for twice the CPU. |
 | 16 KiB blocks | 102 | 2.9 | Taken: tables are 7% smaller and lookups cheaper. |
 
-Value separation was not measured. Pebble cannot ingest a table that refers to blob files, so flushes and rewrites could not use it. The benchmark has `-separate-values` for the conventional variants. Table size stayed at 8 MiB.
+Table size stayed at 8 MiB.
 
 ## Capping the base level
 
@@ -93,8 +95,40 @@ A model of that node, with 2.3 GB of tables and 16 MiB of memtables, shows the e
 
 Too small a base level costs little and too large a one costs a lot, so the budget in the formula is now capped at 192 MiB, which gives at most 6 GiB. A replay budget far below the default would bring the effect back at a smaller data size.
 
+## Shrinking the base level
+
+**The cap was not enough, and the reasoning for a large base level was wrong for a real node.** A 90-minute run with level sizes (`data-size.md`) showed why. The bulk load fills the base level to its 6.4 GB. The replay budget lets a shard flush only about 0.4 MB, so level 0 averages 300 MB, and each of its compactions copies the base level: 8 bytes written per byte in. That lasts until the shard's first rewrite, and for ever without TTLs. The benchmark hid it, because it preloads into the last level and has no replay budget.
+
+Compaction and expiry bytes per write, with expired values discarded. The clusters had one setting per node, so all saw the same writes.
+
+| Base level | Cluster, 222 million keys | Cluster, 21 GB and 1.1 million accounts | Benchmark, 22 GB | Its largest table size, GB |
+|---|---|---|---|---|
+| 6.4 GB, nothing discarded | 570-830 and 20-190 | 642 and 110 | 80 and 119 | 23.4 |
+| 1.6 GB | 223-236 and 10 | | Filled the disk | Over 24 |
+| 0.8 GB | 151-186 and 5-26 | 159 and 18 | 87 and 53 | 23.7 |
+| **0.4 GB** | 130-176 and 10-21 | 149 and 12 | 97 and 59 | 22.4 |
+
+The benchmark ran once per row, with `-accounts 65000000 -evict-page-cache -lookup-sampling 40 -warmup 200000000 -writes 400000000`. It covers whole rewrite cycles and the clusters do not, so its expiry figure is the steady one. 0.4 and 0.8 GB write about the same, and 0.4 GB keeps fewer overwritten versions.
+
+## Value separation
+
+Pebble cannot ingest a table that refers to blob files, so flushes and rewrites write values inline, and only compactions can separate them. `bench/engines/patches/separate-values.patch` turns that on for `573cc42`, from 100 bytes. The conventional variants have `-separate-values`.
+
+The model, on 4-core virtual machines, with three alternating runs unless noted. Ingestion has a base level of 8 and discards expired values. The large holds use `-hold-size 4096 -accounts 600000`.
+
+| Engine | Hold size | Separated | Compaction | Device | Mean table size, GB | CPU µs |
+|---|---|---|---|---|---|---|
+| Ingestion | 200 | No | 95-98 | 211-214 | 3.3 | 6.1-6.6 |
+| Ingestion, one run | 200 | Yes | 80 | 198 | 3.4 | 8.0, on a slower machine |
+| Ingestion | 4,096 | No | 1,136-1,158 | 1,710-1,728 | 3.7 | 13.2-15.0 |
+| Ingestion | 4,096 | Yes | 850-896 | 1,431-1,483 | 4.1-4.2 | 13.4-13.9 |
+| Batches, WAL on | 200 | No | 460-470 | 724-734 | 2.7 | 14.5-17.8 |
+| Batches, WAL on | 200 | Yes | 360-366 | 564-570 | 3.5-3.6 | 17.0-19.4 |
+| Batches, WAL on | 4,096 | No | 3,145-3,220 | 5,009-5,084 | 3.2 | 15.0-25.3 |
+| Batches, WAL on | 4,096 | Yes | 1,671-1,688 | 2,853-2,867 | 8.2-8.4 | 24.1-26.6 |
+
+**Not adopted.** With an estimated Raft log of 310 and 1,280 bytes, it saves about 3% of the bytes for `payments`, and about 9% for holds of 4 KiB, at 10 to 13% more space. It would also add a file type to recovery, inspection and the fault tests. The conventional engine gains more, but with 30% and 160% more space.
+
 ## A wrong method
 
 The first runs wrote as fast as possible. Level 0 then sat at its stall limit, 18 to 21 tables deep, which halved the compaction bytes (706 instead of 1,320 in the first row) and starved expiry. A real node writes ten times more slowly and has no such backlog, so the driver now waits for maintenance.
-
-**The cap did not explain the cluster's figure.** With it, the first 10 minutes after the preload wrote 869 bytes. Without it, compaction had fallen to 20 bytes after minute 25. The preload's backlog is the likelier cause, but neither run was long enough to show the steady state: see `data-size.md`. The comparison with double logging therefore rests on this benchmark alone. The cap stays, because the model shows its gain.

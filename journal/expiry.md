@@ -41,6 +41,35 @@ Small size, one run each, on a shared machine. CPU is per replica write and incl
 
 A small shard gains most from a high threshold and a large one pays most for it in space, hence a percentage with an absolute floor. At 21 GB, 20% costs 122 bytes. The 15% setting cost 179 in a model of one eighth the size.
 
+## Discarding values in compactions
+
+On a real cluster, most of what compactions copied had already expired: a token lives 2 minutes, and waits up to 8 in level 0. It was then copied by every compaction until a rewrite removed it, at four cold bytes per expired byte.
+
+Pebble has no compaction filter, but it calls the merger for every merge operand, and tells it whether it is a compaction above the last level. So a flush writes records with a TTL as operands.
+
+| Option | Result |
+|---|---|
+| Drop the operand, through `DeletableValueMerger` | Dropping exposes an older record of the key, so the leader marked creations in the log entry and the memtable. It wrote the least. **Pebble v2.1.7 panics** if a tombstone follows a dropped operand ("skip=true, but iterator is at iterPosNext"): its compaction iterator does not reset its position. Two servers crashed within 2 minutes, while the benchmark, which has no tombstones, passed. The code is `bench/engines/patches/drop-expired-records.patch`, for `7e5e090`. |
+| **Empty the operand's value** | The key stays and still hides older records, so it needs no mark and no change to the log. Only the key is left for the rewrite. |
+
+The model of `engine-compaction.md` (3 GB of tables, a TTL of 15 s), on 4-core virtual machines, in bytes per write. Flushes wrote 70 to 71 in every row.
+
+| Expired records | Base level | Runs | Compaction | Expiry | CPU µs |
+|---|---|---|---|---|---|
+| Rewrite only | 32 | 3 | 113-114 | 124 | 4.8-5.6 |
+| Rewrite only | 8 | 1 | 106 | 120 | 4.8 |
+| Emptied | 32 | 1 | 135 | 44 | 9.0, on a slower machine |
+| Emptied | 8 | 3 | 95-98 | 43 | 6.1-6.6 |
+| Dropped | 8 | 1 | 92 | 0 | 4.3 |
+| Rewrite only, TTL of 800 s | 32 | 1 | 162 | 138 | 5.4 |
+| Emptied, TTL of 800 s | 8 | 1 | 163 | 112 | 6.2 |
+
+`data-size.md` has the gain on a cluster. The costs:
+
+- **CPU.** More keys are stored between rewrites, so the model's writes cost 0.5 to 1.8 µs more, and its lookups, with a nearly cold cache, 215 to 253 µs instead of 129 to 162. At full size neither differed (4.5 against 4.4 µs, and 238 for both). On the cluster, lookups were 24% of the profile instead of 22 to 23%, and compactions 5% instead of 10%.
+- **Small shards gain nothing,** since a rewrite comes before their first compaction. With 700 MB of tables, both wrote 80 bytes, at 2.4 to 2.6 µs, in three alternating runs. Each pair differed by 0.03 to 0.2 µs against the operands.
+- **Reading an operand continues through all older tables.** With 7 tables in level 0 and cached blocks, a key with one version took 19 to 24 µs instead of 11 to 14, and a key with seven took 36 to 39 instead of 5 to 6. A shard therefore writes no operands while it reads such records. `payments` does not, so this rule does not affect the figures above, which predate it.
+
 ## What went wrong
 
 - **Starvation.** At first, compactions had priority whenever level 0 was deep. Under a saturating load expiry then wrote 10 bytes per write instead of about 100, and 2.5 GB of data grew to 5 GB. The two now alternate.
