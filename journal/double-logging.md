@@ -33,7 +33,7 @@ The unpatched server preloaded all three, with `--keys 1111111 --records 18 --re
 | Peak: a node's share of 250,000 on 45 nodes | 27,800 | 26, 28, 40 |
 | A tenth of peak | 2,780 | 20, 22, 26 |
 
-OneLog's cluster had one engine setting per node, so **each of its rows is one node**. The conventional rows are means of three, with their range. Figures are the servers' counters per replica write. The kernel's count for the process was within 0.5% of each total. The file systems added 40 to 50 bytes at peak and 370 to 410 at a tenth, in every variant.
+OneLog's cluster had one engine setting per node, so **each of its rows is one node**. The conventional rows are means of three, with their range. Figures are the servers' counters per replica write. The kernel's count for the process was within 1% of each total. The file systems added 40 to 50 bytes at peak and 370 to 410 at a tenth, in every variant.
 
 ## Results
 
