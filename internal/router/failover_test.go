@@ -61,23 +61,28 @@ func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 	}
 }
 
-// A candidate holds a probe until its election ends, which is no sign of saturation.
-func TestSubmit_ResumesSoonAfterElectionWhenCandidateHoldsProbeAndLoses(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		const candidacy = 250 * time.Millisecond
-		f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 1) })
-		f.Nodes[1].Process.PowerOff()
-		responses := f.submitWrites(1, 1, time.Second)
-		time.Sleep(400 * time.Millisecond)
-		f.SetHandler(func(a servertest.Attempt) {
-			time.AfterFunc(candidacy, func() { a.Fail(request.NotApplied, notLeader, 0) })
+// A candidate holds probes until its election ends, which is no sign of saturation.
+func TestSubmit_ResumesSoonAfterElectionWhenCandidateHoldsProbesAndLoses(t *testing.T) {
+	// Probes are 40 ms apart, so these durations hold one, two and three of them.
+	for _, holdDuration := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond, 120 * time.Millisecond} {
+		t.Run(holdDuration.String(), func(t *testing.T) {
+			runTest(t, func(t *testing.T, f fixture) {
+				const candidacy = 250 * time.Millisecond
+				f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 1) })
+				f.Nodes[1].Process.PowerOff()
+				responses := f.submitWrites(1, 1, time.Second)
+				time.Sleep(440*time.Millisecond - holdDuration)
+				f.SetHandler(func(a servertest.Attempt) {
+					time.AfterFunc(candidacy, func() { a.Fail(request.NotApplied, notLeader, 0) })
+				})
+				time.Sleep(holdDuration)
+				f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 0) })
+				time.Sleep(candidacy + 20*time.Millisecond)
+				f.SetHandler(servertest.NewLeaderHandler(3))
+				requireAppliedBy(t, 3, <-responses)
+			})
 		})
-		time.Sleep(40 * time.Millisecond)
-		f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 0) })
-		time.Sleep(candidacy + 20*time.Millisecond)
-		f.SetHandler(servertest.NewLeaderHandler(3))
-		requireAppliedBy(t, 3, <-responses)
-	})
+	}
 }
 
 func TestDo_AvoidsNodeThatIsKnownToBeSilent(t *testing.T) {
