@@ -55,6 +55,10 @@ A candidate holds a probe until its election ends. The client took those 250 ms 
 probe. A test with that sequence missed the 1 s limit. The client now uses the lower latency of the last two probes. The run itself left
 no trace that proves this cause.
 
+That was half of it. A candidate can hold two probes in a row, and a silent zone partition then took 1,381 and 1,158 ms. The backoff of urgent probes
+is now capped at 125 ms, unless pings show saturation (`many-clients.md`). In 12 pauses of a zone, with old and new clients side by side, a write took over 1 s in
+7 and in 2. The cause of those two is unknown; both paused the metadata leader.
+
 ## A connection that outlives a partition
 
 On separate machines, forwarded requests failed for 6 to 13 s after a 14 s partition had healed. The link kept its TCP connection, which was most likely in retransmission backoff; Raft's own connections are redialed, so leaders returned to a node that the routers could not reach yet. The simulated network has no such backoff and could not show it. A link that stays silent for 2 s after its ping timeout now replaces its connection. The price is that a write without an identity on that connection ends as unknown rather than waiting.

@@ -39,7 +39,7 @@ At size, one run each, with each variant's best tuning:
 
 The ingestion row sums the engine's counters over one whole cycle of rewrites, from write 157 million to 360 million. The program's own window, from 200 million on, gave 250 device bytes. The WAL-on run had 4 KiB blocks; with the other run's 16 KiB it would write about 805.
 
-Ingestion is 50 to 54% below double logging at small size and 52 to 54% at 20 GB. With the WAL merely off, the conventional engine is 19% below at that size. Nothing above 24 GB was measured.
+Ingestion is 50 to 54% below double logging at small size and 52 to 54% at 20 GB (real clusters gave less: `double-logging.md`). With the WAL merely off, the conventional engine is 19% below at that size. Nothing above 24 GB was measured.
 
 With a long TTL (800 s, so that live tokens exceed the accounts; 1.7 GB of tables and 24 MiB of memtables), ingestion wrote 268 bytes and double logging 780.
 

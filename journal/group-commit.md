@@ -92,3 +92,22 @@ would fill the page cache with a log that is rarely read. `logstore.Options.Buff
 | Random | 36 | 201,000 | 329,000 | 111 / 504, with refusals |
 
 Copysets are the default. `init --scatter` and `--random-placement` remain: see `placement.md`.
+
+## Holding output only when CPU is short
+
+**Wrong guess:** that holding output during a sync is nearly free. It had been chosen on 45 nodes without an idle core. With cores to
+spare, frames wait for a sync at the leader, and a follower's append can miss a sync that another worker starts.
+
+5 nodes with three workers each, after the log had wrapped:
+
+| Output during a sync | p50 / p99 at 27,800/s, two runs, ms | p50 / p99 at 250,000/s | Saturation | Device bytes per write at 2,780 and 27,800/s |
+|---|---|---|---|---|
+| Always held | 2.8 / 4.4 and 2.7 / 4.4 | 5.6 / 17.5 | 894,000 | 21,935 and 2,802 |
+| Never held | 1.8 / 3.7 and 1.7 / 3.0 | 3.6 / 15.1 | 755,000 | 20,187 and 2,327 |
+
+Each wins on one side, so a worker now holds output while it was busy for over 75% of the last 20 ms, or when `--max-cycle-pause` is set.
+Against never holding, three alternating runs gave 729, 737 and 829 against 622, 698 and 723 thousand writes/s at saturation, and a p50 of 3.7
+to 5.2 against 3.8 to 5.4 ms at 250,000. Those runs also differ by the later start of refusals in `overload.md`.
+
+A longer pause on 45 nodes (20 ms instead of 8) gave a p50 of 26 and 44 against 23 and 35 ms at 250,000/s. Its saturation runs were lost in the
+host's noise. It stays at 8 ms.

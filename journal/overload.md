@@ -63,8 +63,8 @@ Refusals still cost the generator: with few enough requests in flight that none 
 
 ## One hot shard
 
-A saturated key raises the p99 of other shards from 7 to 33 ms, which misses the limit of 1.5 times. A worker takes all queued requests
-in each cycle, so the delay follows the hot shard's requests in flight. On a shared host, with a normal p99 of 29 ms:
+A saturated key raised the p99 of other shards from 7 to 33 ms, which missed the limit of 1.5 times. A worker took all queued requests
+in each cycle, so the delay followed the hot shard's requests in flight. On a shared host, with a normal p99 of 29 ms:
 
 | Hot requests in flight | Hot writes/s | Other shards' p50 | p99 |
 |---|---|---|---|
@@ -73,8 +73,31 @@ in each cycle, so the delay follows the hot shard's requests in flight. On a sha
 | 2,048 | 212,000 | 7.9 ms | 25 ms |
 | 8,000 | 285,000 | 15.7 ms | 42 ms |
 
-A smaller window in the client would cap a shard at window / latency, which is 25,000/s for 512 requests at 20 ms. A quota per shard and
-cycle in the worker is the likely fix. It was not built.
+A smaller window in the client would cap a shard at window / latency, which is 25,000/s for 512 requests at 20 ms. Instead, a shard now starts
+only a quota of its tasks in each pass of the worker. One run each, with 330,000 hot writes/s and a normal p99 of 6 to 9 ms:
+
+| Quota | Other shards' p50 | p99 |
+|---|---|---|
+| None | 4.6 ms | 15.7 ms |
+| 64 KiB, about 120 tasks | 5.2 ms | 13.8 ms |
+| 8 KiB | 3.9 ms | 11.8 ms |
+
+It is 16 KiB. **Wrong guess:** that the quota was the whole fix. The stage histograms showed commits as slow on the nodes that did not lead the
+hot shard. There were three more causes:
+
+- A session dropped its answered results by moving the rest, thousands of elements per write on every replica. `memmove` was 9% of the CPU. With
+  that fixed, the hot key reached 400,000/s.
+- Output was held during syncs, which multiplied each slow sync (`group-commit.md`).
+- The five nodes share one disk, and the hot key adds 300 MB/s to it. A new log doubles that with its zero fill, so the scenario now warms up first.
+
+Three runs then gave 1.43, 1.07 and 1.40 times the normal p99 with the key at 100,000/s. With the key saturated at 383,000/s they gave 13.3, 1.41
+and 2.36 times (45, 6 and 8 ms), which **still misses**. The 45 ms run is not explained.
+
+## Refusals below capacity
+
+Five minutes at 250,000 writes/s on 45 nodes had 93,271 refusals. While compactions ran, latency stayed above 200 ms for seconds, which counted as
+overload although the backlog did not grow. A backlog now counts from 600 ms, and is then held at 200 ms as before. The next run had 5,204, on a less
+busy host. At three times capacity, goodput was 103% and the accepted p99 836 ms, against 93% and 643 ms (one run each).
 
 ## The metadata group
 

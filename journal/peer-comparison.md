@@ -1,7 +1,7 @@
 # OneLog against Dragonboat and etcd
 
-The targets are twice Dragonboat's saturation at half its CPU per write. **Both hold on 5 nodes. On 45 nodes the throughput
-is missed, and the CPU is borderline.** The machine is that of `baseline.md`, and the drivers are in `peer-benchmarks.md`.
+The targets are twice Dragonboat's saturation at half its CPU per write. **Both hold on 5 nodes. On 45 nodes the CPU
+holds, and the throughput is borderline: 1.9 and 2.1 times in the last two series.** The machine is that of `baseline.md`, and the drivers are in `peer-benchmarks.md`.
 Every run verified. Each series had a new virtual machine, so compare only within a series.
 
 ## Series 1: `26d1361`
@@ -62,3 +62,21 @@ each refusal. I did not bisect, so that cause is inferred from the refusal count
 | OneLog, 4 s more | 40,000 | 459,000, 431,000, 443,000 | 45.4, 46.4, 46.3 | 289, 260, 274 | |
 
 That is 1.52 times at 52% of the CPU. At 40,000 the refusals almost stop and the p99 recovers, but the rate does not.
+
+## After steady followers
+
+Three alternating rounds each, with 1 million accounts. `steady-followers.md` has the changes.
+
+| Commit, warm-up and duration | Nodes | System | Writes/s | CPU per write, µs | p99, ms | Steal, s |
+|---|---|---|---|---|---|---|
+| `641918f`, 8 and 10 s | 45 | OneLog | 581,000, 634,000, 622,000 | 38.0, 34.8, 35.4 | 391, 610, 832 | 13, 1, 2 |
+| | 45 | Dragonboat | 307,000, 325,000, 338,000 | 87.3, 83.0, 79.7 | 2,589, 2,261, 2,130 | 1, 3, 0 |
+| `5289661`, 25 and 15 s | 45 | OneLog | 432,000, 332,000, 539,000 | 47.8, 52.8, 39.2 | 3,670, 3,621, 1,270 | 136, 99, 64 |
+| | 45 | Dragonboat | 190,000, 210,000, 217,000 | 132.5, 119.4, 114.2 | 4,489, 3,981, 4,948 | 81, 93, 111 |
+| `5289661`, 8 and 7 s | 5 | OneLog | 699,000, 707,000, 798,000 | 26.0, 26.2, 24.0 | 1,155, 1,229, 836 | 44, 27, 10 |
+| | 5 | Dragonboat | 184,000, 187,000, 200,000 | 114.8, 117.3, 114.4 | 1,958, 1,819, 1,794 | 80, 30, 35 |
+
+The medians give 1.92 times on a quiet host and 2.06 on a busy one, where single rounds range from 1.6 to 2.5. The longer warm-up is meant to pass
+the zero fill of a new log: in one 60 s run, OneLog rose from about 385,000 to 470,000 writes/s once its log had wrapped.
+
+OneLog's points in `bench/plot/latency.csv` are now of `5df1857`, on one cluster per shape after its log had wrapped.

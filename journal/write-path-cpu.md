@@ -52,13 +52,48 @@ servers looked slow. Four clients instead of one (516,000 → 652,000 at 5 nodes
 
 A first comparison showed profile-guided optimization 19% ahead. Its control run had waited for the host ten times as long.
 
-## Not built
+## Attempts at the latency target
 
-| Idea | Expected from the profile | Why not |
+`28feaef` has the two experiments that needed code. One run of 3 s each on 45 nodes, as p50 / p99 in ms:
+
+| Variant | 25,000/s | 100,000/s | 250,000/s |
+|---|---|---|---|
+| Default for a shared host | 5.9 / 13 | 9.5 / 26 | 17 / 42 |
+| Workers write to the sockets themselves, 3 threads, no pause | 5.4 / 11 | 10.0 / 21 | 16 / 50 |
+| One node leads all shards of its copyset, no pause | 4.6 / 8.3 | 6.2 / 23 | 11 / 43 |
+| The same with two workers, a 2 ms pause and spare syncs | 6.7 / 14 | 8.5 / 19 | 13 / 30 |
+| Both experiments, 2 threads, spare syncs | 3.9 / 19 | 5.9 / 26 | 11 / 46 |
+
+None approaches 10 ms at 250,000/s. One leader node saves a third of the median, but it would need five times the cache on a real
+fleet, and its failure would move 167 leaderships instead of 33. Neither is kept.
+
+On a busier host, at 25,000 writes/s, where the servers used 19 to 20 cores:
+
+| Guess | Test | Result |
 |---|---|---|
-| Followers bypass the Raft library while appends match | 12% | A second implementation of log matching |
-| A Raft implementation without allocations | 20% | Not enough to reach the latency target, and it gives up a library that is proven |
-| One thread per node with its own `epoll` and asynchronous disk writes | 25% at low rates | It bypasses `net.Conn`, so TLS and the simulation would need another path |
-| All leaders of a copyset on one node | 60% fewer frames | It helps only when the nodes share a host, and unbalances a real fleet |
+| Handoffs between threads are the cost | One thread per node | 18.3 cores |
+| Migrations lose the TLB and the L2 cache | Each node pinned to 2 cores, or five nodes to 3 | 16.9 and 16.4 cores, the same latency |
+| An idle vCPU is slow to wake | A spinning loop at idle priority on every core | 17.6 cores, the same latency, and worse at higher rates |
 
-Together the first three might bring p99 at 250,000 writes/s to about 15 ms. That is a guess.
+The cost is spread out. With one leader node per copyset, 18 cores were: log writer 3.5, scheduler and `sysmon` 4.2, peer sockets 3.2,
+workers 5.1, gRPC 1.1. There were 490,000 context switches per second, and each finds its data outside the cache (`steady-followers.md`).
+An event loop with its own `epoll` and asynchronous disk writes might save 6 of those cores. It would bypass `net.Conn`, TLS and the
+simulation, and still miss the target, so it was not built.
+
+Over five minutes with 10 million accounts, compaction takes 16% of the CPU and engine reads 11%. Both are absent from short runs, and
+they are why the p99 at 250,000/s is 166 ms there and 44 ms in a run of seconds.
+
+## An unloaded write
+
+A sync takes 137 µs and a loopback round trip 100 µs, so the target is 0.5 ms. Three alternating runs on 5 nodes with one shard:
+
+| Variant | p50, ms |
+|---|---|
+| Default | 1.03, 0.97, 1.00 |
+| Workers write to the sockets themselves | 0.99, 0.94, 0.98 |
+| 2 threads | 0.97, 1.05, 0.99 |
+| Both, with 1 thread | 0.84, 0.92, 0.92 |
+
+Removing the handoffs between threads saves a tenth, so they are not the gap. The write crosses five processes, which spend 2.7 ms of CPU on it
+in all, and the client 0.55 ms: the floor is measured in a loop that stays warm and awake. With 1,500 shards the p50 is 4 to 17% higher. There
+are also 17% more frames, probably because each write leaves a shard that must then announce its commit.
