@@ -2,8 +2,10 @@
 
 A model that wrote none of the code listed the promises of the design and of `docs/`, recorded client histories under real faults, and checked them.
 
-**Result.** The main fault schedule broke no promise at ff9701b, and neither schedule did at ee44192, one fix earlier. Earlier runs found three defects, all fixed; one of them
-[broke exactly-once](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day). One of [10,000 simulation seeds](simulation-findings.md#10000-seeds) failed at ee44192, without a wrong answer; all pass at ff9701b.
+**Result.** At 60a7f44, the main fault schedule lost no write and gave no wrong answer, and 10,000 [simulation seeds](simulation-findings.md#10000-seeds) passed.
+The combined schedule passed at 5289661, one fix earlier. **One failover took 1.4 s, which misses the target of 1 s** ([finding 7](#7-a-failover-took-14-s-when-the-old-leader-still-answered-pings)).
+See the [second check](#second-check-after-the-write-path-changed). The sections before it describe the first, whose three defects are fixed; one of them
+[broke exactly-once](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day).
 
 ## Setup
 
@@ -104,10 +106,81 @@ the same partition ended within about 1 s.
 
 The error was `no reachable leader; last error: a majority of shard N stores no entries`. Since e9b99eb it says that the disks are full or stalled.
 
+## Second check, after the write path changed
+
+Another model that wrote none of the code reviewed the changes from 9714680 to 60a7f44, and repeated the check on the same setup with new probes and a new checker.
+
+- The main schedule ran for 385 s. It gained four pauses of 1.8 s, 4 s apart: C and D, E, C and D, and another node. Its long pause hit C and D.
+- The combined schedule ran for 262 s, with the same steps. Its slow disks had 300 operations per second.
+- A second `bench` wrote 100 values of 8 KiB per second, whose entries the log does not copy on the worker.
+- Each record with a TTL replaced an older one without, so that a compaction which discards the expired value could expose the older one.
+- After nine responses of a clean history had been altered, the checker reported each kind. That test did not cover its checks of promises 3 and 4.
+
+| Run | Chaos operations | Probe requests | Bench writes | Wrong answers or lost writes |
+|---|---|---|---|---|
+| Combined, 5289661 | 210,887 | 482,438 | 2,348,976 | 0 |
+| Main, 5289661 | 346,474 | 765,354 | 3,604,903 | 0 |
+| Main, 60a7f44 | 262,592 | 697,800 | 3,753,810 | 0 |
+
+Each ran once. Two earlier trials at 41d3d63 tested the scripts. In the second, the probes reused the keys and idempotency keys of the first, so their history was invalid;
+the other recorders found no violation in either.
+
+| Promise | Evidence in the main schedule at 60a7f44 | Verdict |
+|---|---|---|
+| 1. Acknowledged writes survive power loss | 2,966 sums, 1,517,138 direct replica reads, equal checksums on 41 shards, 159,258 balances, 128 probe counters. Each power loss reverted the unsynced file | Held; see the first limit below |
+| 2. Linearizable, exactly once | 244,542 operations in Porcupine, 36,355 retries; 219,499 probe increments, 209,187 linearizable and follower reads, 5,510 repeats at the end | Held |
+| 3. No read before catching up | 130,181 stale reads through restarted nodes were at least as new as the writes acknowledged before the restart | Held |
+| 4. No success without a majority | None of 489 probe requests that began and ended on a side without a majority succeeded | Held |
+| 5. Rejoin within 30 s | 16 starts after power loss, ready in 0.3 to 1.1 s | Held, at this size |
+| 6. Old and empty disks | Old disk detected, rebuilt and ready in 5.1 s; new machine in 3.7 s | Held; votes were not observed |
+| 7. Batching adds no latency | | Not checked |
+| 8. A slow shard pins no others | Replay bytes exceeded their 16 MiB in 126 of 5,088 samples, up to 23.9 MiB: after the three-way partition, and from the slow disk to the end of the full ones. The slow disk's log had 50 MiB for 7 s, one segment above its budget | Not checked per shard; **both budgets were exceeded** |
+| 9. Snapshots stall no other shard | No bench error during the rebuilds. The p99 per second was 17 to 98 ms during the last, and 17 to 43 ms before it | No stall seen; too noisy for a ratio |
+| TTLs last despite a minority of wrong clocks | 25,514 checks in chaos; 4,052 probe reads before an expiry and 4,946 after it; 600 keys of 1 h remained | Held |
+| An expired record hides older ones | None of 9,328 reads returned the replaced value | Held |
+| Versions are never reused | 394,867 checks | Held |
+| A full disk gives an error, and recovers | One full disk caused no client error. With three, writes stopped, and resumed within about 1 s of free space | Held |
+| Failover within 1 s | Longest write of the Go client in 11 failures of a minority: 509 to 838 ms in ten, and 1,372 ms in one. HTTP increments through other nodes: at most 820 ms | **Missed once** |
+| Automatic recovery, no hang | Increments through every node resumed within about 1 s of each heal. No server exited by itself, and the cluster ended healthy | Held |
+
+The `payments` bench had no unknown outcome. Of its 82,566 refusals, 82,414 came while no majority could commit, 81 just after the three-way partition or the last power loss, and 71 in finding 7.
+The engine's WAL counter was not read this time.
+
+In the combined schedule, nodes were ready within 3.4 s of a start, except while they waited for a majority of agreeing clocks (10.5 s) or for disk space (11.8 s). With all disks slow,
+writes were refused for most of 16 s after the restart, and probe increments stopped for up to 4.4 s. Both ended with the fault.
+
+### 4. Steady followers did not count their memtables
+
+Found by review. A follower that appends without the Raft library has no output, so the worker skipped the step that updates its memory use. Only the audit, every 5 s, did that.
+Flushes and throttling were therefore up to 5 s late on four replicas of five. 4,000 seeds had passed, because none compares a follower's memtable with its budget.
+d80455a fixes it, with a scenario that does.
+
+### 5. Nodes that returned from a pause looked like saturation
+
+Found by review. Their pings are answered late, so the client lengthened its timeouts, and noticed the next failure after more than 1 s. Since 5df1857 a late answer does not count
+if another node answered promptly meanwhile.
+
+### 6. A failover took 1,380 ms at 5289661
+
+It followed the last of the four short pauses. The [scale runs](separate-machines.md) had shown the same duration: a candidate holds probes during its election, and the client took
+their latency as a reason to wait 1 s before the next. 60a7f44 limits that delay while the shard has no usable leader. The same pause then cost 543 ms.
+
+### 7. A failover took 1.4 s when the old leader still answered pings
+
+At 60a7f44, C could not receive from its peers, but clients reached it. One write took 1,372 ms, and 71 were refused. The same fault cost 639 ms at 5289661, and 558 to 684 ms in 11 repeats at 60a7f44.
+
+The probable cause is the remainder of finding 6: such a leader is usable, so the limit on the delay between probes does not apply. A router test with a stalled leader and probes that are held
+for 200 ms misses 1 s at 60a7f44, and passes if the limit applies to all probes. The cluster's run has no trace of its probes, and that change was not part of this check.
+
+### Reviewed without a finding
+
+Votes, leases, membership changes, checksums and reads after a follower has dropped the library's instance; the task backlog; reused request IDs; shared log entries; the flush lag;
+the import fence; the resumed restore; and the discarding of expired values. For the edits to tests, see [simulation.md](simulation.md#review-of-corrected-tests).
+
 ## Limits
 
 - This power loss drops the page cache, but keeps direct writes and tears no block. The log uses direct writes, so only the simulation can show a missing log sync.
-- A node held at most about 130 MiB of tables, so restart and rebuild times say nothing about real sizes.
+- A node held at most about 170 MiB of tables, so restart and rebuild times say nothing about real sizes.
 - A stale read can be forwarded, so the check of promise 3 shows what clients see, not which replica answered.
 - Not covered: bit flips, failed syncs, backup and restore, fleet changes, replacement of a node that stays down, roles, and overload.
 - The fault scripts and the probes depend on the test machines, and are not in the repository.

@@ -79,8 +79,12 @@ The five crash-point tests ran beside them with `-sim.stride 1`.
 | d40bdad | 0 | 26,892,506 | 8,109,649 | 3,773,254 | 168,506 | 132,470 | 55,591 | 1,514 | 0 |
 | ee44192 | **1** | 26,835,875 | 8,067,155 | 3,761,392 | 168,584 | 132,852 | 55,809 | 1,506 | 0 |
 | ff9701b | 0 | 26,263,134 | 7,890,074 | 3,643,859 | 168,178 | 133,779 | 55,943 | not run | |
+| 5289661 | 0 | 26,462,739 | 7,914,401 | 3,622,278 | 168,305 | 134,452 | 56,142 | 1,507 | 0 |
+| 60a7f44 | 0 | 26,582,834 | 7,941,663 | 3,640,517 | 168,570 | 133,982 | 56,144 | not run | |
 
-The last row is a later run, with the two fixes for seed 8435: each seed once, on 20 machines of 8 vCPUs in about 3 minutes, without the crash-point tests.
+ff9701b is a later run, with the two fixes for seed 8435: each seed once, on 20 machines of 8 vCPUs in about 3 minutes, without the crash-point tests. The last two rows follow
+the changes to the write path, and took 14 and 17 minutes on four such machines. Before them, seeds 1 to 4,000 passed at 41d3d63, and 4,001 to 7,000 at 5df1857. The seeds also
+missed [two defects that a review found](independent-check.md#4-steady-followers-did-not-count-their-memtables).
 
 The seeds missed two bugs that the [check on separate machines](independent-check.md#findings) found: two wrong clocks among three running voters of five, which
 ee44192 fixes, and connections that stay in TCP's retransmission backoff after a partition, which e9b99eb fixes.
@@ -100,3 +104,13 @@ two earlier commits; runs are not fully deterministic, and nothing in the log po
 Both are fixed, and the test is unchanged. The 29 s were the controller's 30 s between polls that list replicas: a change that it had not made itself did not show in
 its short polls. Those now compare each node's count of membership changes. A checksum is cancelled once a newer one has replaced it and nobody waits for it. After
 the two fixes, which were not tried separately, the seed passed 64 of 64 runs.
+
+## Flush lag
+
+The log throttles a node when more than eight shards hold its oldest segment. The random schedules have at most six, so no seed had reached that code.
+`TestFlushLag_EndsAndKeepsPromisesUnderFaults` runs the same faults on 16 shards while flushes stall. An instrumented build reached the lag in five of its first six seeds.
+Seeds 1 to 1,000 passed at 5df1857, and 1 to 500 at both 5289661 and 60a7f44.
+
+Its first version failed 1 of 800 seeds, with two leaders in one term, and then stopped advancing simulated time; that stop was not traced. It stalled all table I/O, which kept one of
+three nodes from starting. A second node's disk was then rolled back, and the third, the only one that had seen the later state, crashed. That is the documented limit of promise 6, which the
+random schedules avoid by letting no other fault overlap a rollback. The test now stalls only the writes of new tables. Its checks are unchanged, and this correction has had no second reader.

@@ -88,8 +88,21 @@ from `b172a6c` to `c14a142` except its own. None made a fault test weaker.
 | New tests (`ff9701b`, `bdbe0c6`) | Additions only. Read, but not run against older code |
 | The load generator's tests send without a pause, three run in parallel, and their store copies each request (`764baee`) | Timing changed, but request counts, injected faults and assertions did not. These tests no longer use the default send interval |
 
-The reviewer's own `3e22589` changed two existing import tests, and has had no second reader. The test of resumption under load imports version 1,000,000,000 instead
+The reviewer's own `3e22589` changed two existing import tests. The test of resumption under load imports version 1,000,000,000 instead
 of 1 ([why](import-export.md#versions-of-absent-keys)), and the comparison of two exports omits the new `version_counter` line.
+
+A third review, by another model that wrote none of them, read every edit to an existing test from `9714680` to `60a7f44`, those two included. None made a check of the product weaker.
+`test/mutation` detected all 12 bugs at `41d3d63`.
+
+| Edit | Verdict |
+|---|---|
+| The two import tests (`3e22589`) | As strict. The first still compares every line under the same load and fault, and a new test covers the counter |
+| The client's window is 8,192 instead of 4,096 | As strict: both sides of the new boundary are tested |
+| The replica tests start queued tasks, and their host ignores a load of entries instead of panicking | Same assertions. They use the steady follower's path by default |
+| The engine's tests keep a base level factor of 32, and its model test uses 8, with or without rewrites | As strict. Only the merger's tests and the simulation use a factor near the new default of 2 |
+| The load generator's tests (`764baee`) | As in the second review |
+| A mutation follows the parallel flush, and one is new | Stricter |
+| A candidate holds one, two or three probes (`60a7f44`) | Stricter: the first case is the old test |
 
 ## Cost
 
