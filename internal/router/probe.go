@@ -20,8 +20,8 @@ const (
 	// rather than a failure. Delays grow with them, so probing does not add to it.
 	probeLatencyFactor = 4
 	relayLatencyFactor = 16
-	// maxUrgentProbeBackoff limits that delay without a usable leader, until pings are late too.
-	maxUrgentProbeBackoff = 125 * time.Millisecond
+	// maxProbeBackoff limits that delay until pings are late too.
+	maxProbeBackoff = 125 * time.Millisecond
 	// wideSearchDelay is the wait after which the placement is suspected to be stale.
 	wideSearchDelay = 500 * time.Millisecond
 	// relayDelay is how long a leader must be unusable before another node is
@@ -35,11 +35,10 @@ const (
 func (s *shard) probeReplicas(now time.Duration, isUrgent bool) {
 	waited := now - s.head.startedAt
 	interval := min(waited/slowProbeDivisor, maxSlowProbeInterval)
-	backoff := min(probeLatencyFactor*s.probeLatency, maxSlowProbeInterval)
+	// A candidate holds probes during its election, so only late pings prove saturation.
+	backoff := min(probeLatencyFactor*s.probeLatency, maxSlowProbeInterval, s.router.saturation.scaleTimeout(maxProbeBackoff, now))
 	if isUrgent {
 		interval = min(max(waited/urgentProbeDivisor, sweepInterval/2), maxUrgentProbeInterval)
-		// A candidate holds probes during its election, so only late pings prove saturation.
-		backoff = min(backoff, s.router.saturation.scaleTimeout(maxUrgentProbeBackoff, now))
 	}
 	interval = max(interval, backoff)
 	if s.probedAt != 0 && now-s.probedAt < interval {
