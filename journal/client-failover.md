@@ -59,6 +59,9 @@ That was half of it. A candidate can hold two probes in a row, and a silent zone
 is now capped at 125 ms, unless pings show saturation (`many-clients.md`). In 12 pauses of a zone, with old and new clients side by side, a write took over 1 s in
 7 and in 2. The cause of those two is unknown; both paused the metadata leader.
 
+The independent check then saw one write take 1,372 ms, when its leader could not hear its peers but still answered pings. Those probes are not urgent, and
+had no cap. A test with that sequence missed 1 s, so the cap now applies to all probes. Eleven repeats of the fault before the change did not show the delay again.
+
 ## A connection that outlives a partition
 
 On separate machines, forwarded requests failed for 6 to 13 s after a 14 s partition had healed. The link kept its TCP connection, which was most likely in retransmission backoff; Raft's own connections are redialed, so leaders returned to a node that the routers could not reach yet. The simulated network has no such backoff and could not show it. A link that stays silent for 2 s after its ping timeout now replaces its connection. The price is that a write without an identity on that connection ends as unknown rather than waiting.
