@@ -33,3 +33,5 @@ and their goroutine wakeups. That is 95 µs per write in the servers instead of 
 
 Batches of ten would need a request to wait about 150 ms for the others. A delay in proportion to the latency would get there only under
 overload, and was not built. Processes that share one client do not pay this.
+
+After the later caps on the backoff of probes (`client-failover.md`), three runs with 65,536 in flight gave 162,000, 147,000 and 150,000 writes/s, without errors.

@@ -1,7 +1,7 @@
 # OneLog against Dragonboat and etcd
 
 The targets are twice Dragonboat's saturation at half its CPU per write. **Both hold on 5 nodes. On 45 nodes the CPU
-holds, and the throughput is borderline: 1.9 and 2.1 times in the last two series.** The machine is that of `baseline.md`, and the drivers are in `peer-benchmarks.md`.
+holds, and the throughput is borderline: 1.9, 2.1 and 2.0 times in the last three series.** The machine is that of `baseline.md`, and the drivers are in `peer-benchmarks.md`.
 Every run verified. Each series had a new virtual machine, so compare only within a series.
 
 ## Series 1: `26d1361`
@@ -75,8 +75,10 @@ Three alternating rounds each, with 1 million accounts. `steady-followers.md` ha
 | | 45 | Dragonboat | 190,000, 210,000, 217,000 | 132.5, 119.4, 114.2 | 4,489, 3,981, 4,948 | 81, 93, 111 |
 | `5289661`, 8 and 7 s | 5 | OneLog | 699,000, 707,000, 798,000 | 26.0, 26.2, 24.0 | 1,155, 1,229, 836 | 44, 27, 10 |
 | | 5 | Dragonboat | 184,000, 187,000, 200,000 | 114.8, 117.3, 114.4 | 1,958, 1,819, 1,794 | 80, 30, 35 |
+| `3cbcd3b`, 25 and 10 s | 45 | OneLog | 545,000, 508,000, 538,000 | 37.6, 39.7, 39.6 | 1,983, 2,327, 1,917 | 87, 84, 12 |
+| | 45 | Dragonboat | 213,000, 264,000, 282,000 | 117.2, 100.4, 94.2 | 3,588, 3,818, 3,867 | 167, 21, 16 |
 
-The medians give 1.92 times on a quiet host and 2.06 on a busy one, where single rounds range from 1.6 to 2.5. The longer warm-up is meant to pass
+On 45 nodes the medians give 1.92, 2.06 and 2.04 times, and single rounds range from 1.6 to 2.6. Dragonboat is slower after the longer warm-up. The longer warm-up is meant to pass
 the zero fill of a new log: in one 60 s run, OneLog rose from about 385,000 to 470,000 writes/s once its log had wrapped.
 
 OneLog's points in `bench/plot/latency.csv` are now of `5df1857`, on one cluster per shape after its log had wrapped.
