@@ -96,6 +96,8 @@ func TestExpiry_CountsOnlyKeysWhenCompactionDiscardedValues(t *testing.T) {
 		f.compactAfter(60_000)
 		require.Zero(t, f.engine.GetStats().ExpiryBytes)
 
+		// These are not operands, so no compaction can discard them before the rewrite starts.
+		f.engine.findShard(makeKey(testSpans[0], 0)).discardableHitCount.Store(6000)
 		f.flushRecords(makeRecords(testSpans[0], 0, 6000, f.model.shardTime+10_000), 0)
 		f.flushRecords(nil, 60_000)
 		require.Positive(t, f.engine.GetStats().ExpiryBytes)
