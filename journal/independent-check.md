@@ -2,9 +2,9 @@
 
 A model that wrote none of the code listed the promises of the design and of `docs/`, recorded client histories under real faults, and checked them.
 
-**Result.** At 60a7f44, the main fault schedule lost no write and gave no wrong answer, and 10,000 [simulation seeds](simulation-findings.md#10000-seeds) passed.
-The combined schedule passed at 5289661, one fix earlier. **One failover took 1.4 s, which misses the target of 1 s** ([finding 7](#7-a-failover-took-14-s-when-the-old-leader-still-answered-pings)).
-See the [second check](#second-check-after-the-write-path-changed). The sections before it describe the first, whose three defects are fixed; one of them
+**Result.** At 3cbcd3b, the main fault schedule lost no write and gave no wrong answer, its slowest failover took 887 ms, and 10,000 simulation seeds passed ([third check](#third-check-after-the-last-fix)).
+The combined schedule passed at 5289661, two fixes earlier. At 60a7f44, one failover took 1.4 s, which missed the target of 1 s ([finding 7](#7-a-failover-took-14-s-when-the-old-leader-still-answered-pings)).
+That was in the [second check](#second-check-after-the-write-path-changed). The sections before it describe the first, whose three defects are fixed; one of them
 [broke exactly-once](#1-two-wrong-clocks-of-five-moved-shard-time-by-a-day).
 
 ## Setup
@@ -170,12 +170,63 @@ their latency as a reason to wait 1 s before the next. 60a7f44 limits that delay
 At 60a7f44, C could not receive from its peers, but clients reached it. One write took 1,372 ms, and 71 were refused. The same fault cost 639 ms at 5289661, and 558 to 684 ms in 11 repeats at 60a7f44.
 
 The probable cause is the remainder of finding 6: such a leader is usable, so the limit on the delay between probes does not apply. A router test with a stalled leader and probes that are held
-for 200 ms misses 1 s at 60a7f44, and passes if the limit applies to all probes. The cluster's run has no trace of its probes, and that change was not part of this check.
+for 200 ms misses 1 s at 60a7f44, and passes if the limit applies to all probes. The cluster's run has no trace of its probes, and that change, 3cbcd3b, was left to the third check.
 
 ### Reviewed without a finding
 
 Votes, leases, membership changes, checksums and reads after a follower has dropped the library's instance; the task backlog; reused request IDs; shared log entries; the flush lag;
 the import fence; the resumed restore; and the discarding of expired values. For the edits to tests, see [simulation.md](simulation.md#review-of-corrected-tests).
+
+## Third check, after the last fix
+
+A third model that wrote none of the code ran the main schedule once at 3cbcd3b, on the same setup with TLS. **It was not an identical repeat:**
+
+- The earlier scripts had been deleted. The schedule, the HTTP probes and their checker were rewritten from this file. One more Go client sent up to 1,000 increments per second.
+- The four short pauses came 30 s late, as the load ended. They were repeated on the same cluster in a run of 90 s, followed by six partitions of 3 s in which C or D could not receive from its peers.
+  That run had no HTTP probes and no large values.
+
+| Run | Chaos operations | Probe requests | `payments` writes | Wrong answers or lost writes |
+|---|---|---|---|---|
+| Main | 396,696 | 477,935 | 3,610,271 | 0 |
+| Pauses and one-way partitions | 97,110 | | 859,639 | 0 |
+
+| Promise | Evidence in the main schedule | Verdict |
+|---|---|---|
+| 1. Acknowledged writes survive power loss | 4,438 sums, 2,112,328 direct replica reads, equal checksums on 41 shards, 159,778 balances, 56 probe counters. Each power loss reverted the unsynced file; E's record of the last was lost with its machine | Held |
+| 2. Linearizable, exactly once | 364,134 operations in Porcupine, 53,219 retries; 195,087 probe increments, 149,045 linearizable and follower reads, 2,240 repeats at the end | Held |
+| 3. No read before catching up | 94,986 stale reads through restarted nodes | Held |
+| 4. No success without a majority | None of 250 probe requests on a side without a majority succeeded | Held |
+| 5. Rejoin within 30 s | 15 starts after power loss, ready in 0.5 to 1.3 s | Held, at this size |
+| 6. Old and empty disks | Old disk detected, rebuilt and ready in 4.0 s; new machine in 4.1 s | Held; votes were not observed |
+| TTLs and versions | 37,826 and 584,702 checks in chaos; 4,020 probe reads before an expiry and 1,952 after it, none of a replaced value; 602 keys of 1 h remained | Held |
+| Automatic recovery | Increments through every node resumed within 1.2 s of each heal or of free space. The cluster ended healthy | Held |
+
+After eight responses of this history had been altered, the probes' checker reported each kind, including those of promises 3 and 4.
+
+| Fault | Slowest write of any Go client, ms |
+|---|---|
+| Power loss on C and D | 554 |
+| C and D partitioned | 751 |
+| E cannot send | 613 |
+| C cannot receive | 546 |
+| C and D paused for 20 s | 887 |
+| C's slow disk, D's full disk, D killed for the rollback | At most 200 each, so these may have caused no failover |
+| E destroyed | 633 |
+| The first short pause, as the load ended | 783 |
+| The four short pauses, repeated | 596, 563, 562, 508 |
+| C or D cannot receive, alternately | 758, 710, 721, 711, 660, 665 |
+
+No failover took 1 s. That does not prove that finding 7 is fixed: it appeared in one of 12 such faults at 60a7f44, and this check had seven. Processor speeds vary between machines and runs.
+
+`payments` had no unknown outcome and 222,483 refusals: 7,545 during or just after the three-way partition, and the rest with three full disks. That is 2.7 times the second check's count; the cause was not traced.
+The bench of large values had one refusal while C could not receive.
+
+**The fix.** Review found no defect. It changes only when probes are sent, and the limit still grows when pings are late. Its test failed 20 of 20 runs with the earlier `probe.go`, and passed 20 of 20 with the fix.
+A slow shard whose nodes answer pings promptly can now be probed more often; that cost was not measured here.
+
+**Simulation.** Seeds 1 to 10,000 passed (26,586,903 checked operations, 12 machines of 8 vCPUs, under 5 minutes), and so did seeds 1 to 480 of the flush lag test.
+
+**Not run:** the combined schedule, the crash-point tests, promises 7 to 9, and the engine's WAL counter.
 
 ## Limits
 

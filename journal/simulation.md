@@ -104,6 +104,12 @@ A third review, by another model that wrote none of them, read every edit to an 
 | A mutation follows the parallel flush, and one is new | Stricter |
 | A candidate holds one, two or three probes (`60a7f44`) | Stricter: the first case is the old test |
 
+A fourth review, by another model, read the [narrowed stall](simulation-findings.md#flush-lag) of the flush lag test at `3cbcd3b`. The first version was never committed, so it is known only from that description.
+
+- **As strict for the flush lag.** It runs the checks of the random schedules. An instrumented build reached both levels of the lag in 11 of seeds 1 to 12. Seeds 1 to 480 passed.
+- **Narrower in its faults.** Table reads and starts are no longer stalled. That is justified: the failure that was described is the documented limit of promise 6. It was not reproduced, and the stop of simulated time after it remains untraced.
+- **Two gaps.** The test does not assert that the lag was reached, and seed 4 passes without it. A node has one disk interceptor, so a stall and a disk fault of the schedule replace each other.
+
 ## Cost
 
 A seed takes about 1.5 s of CPU for 15 to 25 simulated seconds and 2,800 checked operations (shared machine; the profile is flat). The package takes 54 s on two
