@@ -44,7 +44,8 @@ func (e *Engine) refreshStats() {
 		stats.TableBytes, stats.TableCount = metrics.Table.Local.LiveSize, uint64(total.TablesCount)
 		stats.Level0Depth = uint64(metrics.Levels[0].Sublevels)
 		stats.CompactionBytes = max(stats.CompactionBytes, total.TableBytesCompacted)
-		stats.ManifestBytes, stats.WALBytes = e.fs.metadataBytes.Load(), metrics.WAL.BytesWritten
+		// WAL.BytesWritten is derived from the input of level 0, so it counts compactions within that level.
+		stats.ManifestBytes, stats.WALBytes = e.fs.metadataBytes.Load(), metrics.WAL.BytesIn
 		stats.CacheBytes = uint64(metrics.BlockCache.Size)
 		stats.CacheHitCount, stats.CacheMissCount = uint64(metrics.BlockCache.Hits), uint64(metrics.BlockCache.Misses)
 	})
