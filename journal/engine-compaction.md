@@ -132,3 +132,9 @@ The model, on 4-core virtual machines, with three alternating runs unless noted.
 ## A wrong method
 
 The first runs wrote as fast as possible. Level 0 then sat at its stall limit, 18 to 21 tables deep, which halved the compaction bytes (706 instead of 1,320 in the first row) and starved expiry. A real node writes ten times more slowly and has no such backlog, so the driver now waits for maintenance.
+
+## WAL bytes without a WAL
+
+With the smaller base level, the model test sometimes found a WAL counter above zero: 38 of 48 processes failed in 40 s on a saturated machine. Pebble
+derives `WAL.BytesWritten` from the input of level 0, which evidently includes compactions within that level. The counter now reads `WAL.BytesIn`, which only
+a write to the WAL raises, and none of 48 processes failed in 45 s.
