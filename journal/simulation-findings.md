@@ -113,7 +113,7 @@ Seeds 1 to 1,000 passed at 5df1857, and 1 to 500 at both 5289661 and 60a7f44.
 
 Its first version failed 1 of 800 seeds, with two leaders in one term, and then stopped advancing simulated time; that stop was not traced. It stalled all table I/O, which kept one of
 three nodes from starting. A second node's disk was then rolled back, and the third, the only one that had seen the later state, crashed. That is the documented limit of promise 6, which the
-random schedules avoid by letting no other fault overlap a rollback. The test now stalls only the writes of new tables. Its checks are unchanged, and this correction has had no second reader. (It has had one since: `simulation.md`.)
+random schedules avoid by letting no other fault overlap a rollback. The test now stalls only the writes of new tables. Its checks are unchanged, and `simulation.md` has its review.
 
 One run of this test and the steady follower's scenario under `-race` aborted after 0.6 s in the race detector itself (`ThreadSanitizer: CHECK failed`, `slot_locked`), without a report of a
 data race. Three later runs, together and alone, passed. The cause was not traced.

@@ -53,9 +53,9 @@ type Config struct {
 
 	// MaxCyclePause lets a busy worker hold its output during a sync and pause
 	// between cycles, so that each cycle carries more. With 45 nodes on 32 cores,
-	// 8 ms raises saturation by about half. It is off by default, because on a node
-	// with cores of its own it adds 60% to the median latency. Set it when nodes
-	// compete for cores. See journal/group-commit.md.
+	// holding raises saturation by an eighth and a pause of 8 ms by about a third.
+	// It is off by default, because with cores to spare holding adds 60% to the
+	// median latency. Set it when nodes compete for cores. See journal/group-commit.md.
 	MaxCyclePause time.Duration
 	// SpareSyncDelay lets the replicas that a majority does not need sync less
 	// often. 10 ms saves 30 to 40% of the log's padding. It is off by default,

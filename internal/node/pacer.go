@@ -11,6 +11,7 @@ const (
 	maxPacingDelay = 20 * time.Millisecond
 	// pauseFactor is the length of a pause, in durations of the cycle before it.
 	pauseFactor = 2
+	// A worker is short of CPU if it worked for over busyPercent of a busyWindow.
 	busyWindow  = 20 * time.Millisecond
 	busyPercent = 75
 	// spareRotationMs is how long the same nodes are spare, which evens out wear.
