@@ -11,12 +11,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/router"
-	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -24,33 +23,32 @@ import (
 // batches best when a process shares one.
 type Client struct {
 	router       *router.Router
-	dialer       rpc.Dialer
+	finder       discovery.Finder
 	endpoints    []string
 	staleRouting chan struct{}
 	cancel       context.CancelFunc
 	group        sync.WaitGroup
 }
 
-// Stats counts a client's retries, refusals for overload, leader probes and
-// gRPC messages.
+// Stats counts a client's retries, refusals for overload, leader probes, pings,
+// messages and connections.
 type Stats = router.Stats
 
-// New fetches the cluster's routing. It fails once every endpoint has failed.
-// ctx bounds only this call.
+// New fetches the cluster's routing. It fails once every endpoint has failed, and
+// if the endpoints belong to several clusters. The client never uses another cluster,
+// even one that takes over a node's address. ctx bounds only this call.
 func New(ctx context.Context, config Config) (*Client, error) {
-	if len(config.Endpoints) == 0 {
-		return nil, errors.New("no endpoints are configured")
-	}
 	if config.MaxOutstandingBytes < 0 {
 		return nil, fmt.Errorf("MaxOutstandingBytes %d is negative", config.MaxOutstandingBytes)
 	}
-	c := &Client{dialer: config.getDialer(), endpoints: config.Endpoints, staleRouting: make(chan struct{}, 1)}
-	routing, err := c.fetchRouting(ctx, c.endpoints)
+	dialer := config.getDialer()
+	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.FindCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
+	c := &Client{finder: discovery.Finder{Dial: dialer.Dial, ClusterID: routing.ClusterId}, endpoints: config.Endpoints, staleRouting: make(chan struct{}, 1)}
 	c.router = router.New(router.Config{
-		Dial:                c.dialer.Dial,
+		Dialer:              dialer,
 		MaxOutstandingBytes: config.MaxOutstandingBytes,
 		OnStaleRouting:      c.requestRefresh,
 	}, routing)
@@ -78,7 +76,8 @@ func (c *Client) Close() error {
 // A write without an identity gets a session identity. It is retried for
 // 2 minutes, or until ctx's deadline if that is later, up to 55 minutes. A request
 // that nodes refuse for overload is retried at most 5 times, and only while such
-// retries stay under 10% of the client's successful requests.
+// retries stay under 10% of the client's successful requests. Each attempt carries
+// ctx's deadline, after which a node no longer starts it.
 func (c *Client) Do(ctx context.Context, request *onelogv1.Request) *onelogv1.Response {
 	return c.router.Do(ctx, request)
 }
@@ -89,7 +88,8 @@ func (c *Client) Do(ctx context.Context, request *onelogv1.Request) *onelogv1.Re
 // done is called exactly once and must not block. It may call Submit. It runs
 // before Submit returns if the request is invalid, ctx has ended or the client
 // is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms, or
-// about 400 ms behind many older requests of the same shard.
+// about 400 ms behind many older requests of the same shard, and up to 8 times
+// later while most requests are slow or the process is short of CPU.
 func (c *Client) Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response)) {
 	c.router.Submit(ctx, request, done)
 }

@@ -14,6 +14,11 @@ type Config struct {
 	// Endpoints are client addresses ("host:port") of one or more nodes. The
 	// client learns the other nodes from the first that answers.
 	Endpoints []string
+	// ClusterName and ClusterID, where set, name the expected cluster, and endpoints of
+	// other clusters are skipped. "onelog status" shows both. The name is the nodes'
+	// --cluster-name. The ID is unique, and a restored cluster has a new one.
+	ClusterName string
+	ClusterID   uint64
 	// TLS holds the client's certificate and the cluster's CA. Nil means plaintext.
 	TLS *tls.Config
 	// DialContext opens a connection to a node. Nil means TCP.

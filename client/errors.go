@@ -54,6 +54,9 @@ var causes = map[onelogv1.ErrorCode]error{
 type Error struct {
 	Code    onelogv1.ErrorCode
 	Message string
+	// Reason is the cause of the codes overloaded and unavailable. After a timeout
+	// it is that of the last failed attempt, if that had one.
+	Reason onelogv1.RefusalReason
 
 	outcome, contextError error
 }
@@ -95,8 +98,8 @@ func GetError(response *onelogv1.Response) error {
 		}
 		return conditionError
 	case request.NotApplied:
-		return &Error{Code: failure.GetCode(), Message: failure.GetMessage(), outcome: ErrNotApplied}
+		return &Error{Code: failure.GetCode(), Message: failure.GetMessage(), Reason: failure.GetReason(), outcome: ErrNotApplied}
 	default:
-		return &Error{Code: failure.GetCode(), Message: failure.GetMessage(), outcome: ErrUnknown}
+		return &Error{Code: failure.GetCode(), Message: failure.GetMessage(), Reason: failure.GetReason(), outcome: ErrUnknown}
 	}
 }

@@ -23,7 +23,7 @@ func Example() {
 
 	records, err := store.Transact(ctx, []client.Operation{
 		client.Increment("{acct:7}/balance", -25, client.WithMin(0)),
-		client.Put("{acct:7}/hold/19", []byte("25"), client.IfAbsent(), client.WithTTL(7*24*time.Hour)),
+		client.Put("{acct:7}/hold/19", []byte("25"), client.IfAbsent()),
 	}, client.WithIdempotencyKey("payment-19"))
 	switch {
 	case err == nil:

@@ -109,8 +109,14 @@ type Page struct {
 // ScanPage returns, in key order, up to limit records whose keys have prefix and
 // are greater than startAfter. prefix must contain a complete partition key, as
 // "{acct:7}/hold/" does. A limit of 0 means 100. It takes WithConsistency.
+// A page with More has at least one record, but may have fewer than limit.
 func (c *Client) ScanPage(ctx context.Context, prefix, startAfter string, limit uint32, options ...Option) (Page, error) {
-	message := &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Limit: limit}}
+	return c.readPage(ctx, &onelogv1.ScanRequest{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Limit: limit}, options)
+}
+
+// readPage reads one page, and advances scan to the next.
+func (c *Client) readPage(ctx context.Context, scan *onelogv1.ScanRequest, options []Option) (Page, error) {
+	message := &onelogv1.Request{Scan: scan}
 	response, err := c.executeRequest(ctx, message, applyOptions(options, message, nil))
 	if err != nil {
 		return Page{}, err
@@ -119,18 +125,19 @@ func (c *Client) ScanPage(ctx context.Context, prefix, startAfter string, limit 
 	for index, result := range response.Results {
 		page.Records[index] = newRecord(string(result.Key), result)
 	}
+	request.AdvanceScan(scan, response)
 	return page, nil
 }
 
 // scanPageLimit is the page size of Scan.
 const scanPageLimit = 1000
 
-// Scan iterates over all pages of ScanPage, and ends after an error. Each page
+// Scan iterates over all records with prefix, and ends after an error. Each page
 // is consistent by itself, but writes may take effect between pages.
 func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for startAfter := ""; ; {
-			page, err := c.ScanPage(ctx, prefix, startAfter, scanPageLimit, options...)
+		for scan := (&onelogv1.ScanRequest{Prefix: []byte(prefix), Limit: scanPageLimit, AllowEmpty: true}); ; {
+			page, err := c.readPage(ctx, scan, options)
 			if err != nil {
 				yield(Record{}, err)
 				return
@@ -139,7 +146,6 @@ func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) ite
 				if !yield(record, nil) {
 					return
 				}
-				startAfter = record.Key
 			}
 			if !page.More {
 				return

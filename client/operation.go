@@ -118,7 +118,7 @@ const (
 	Linearizable = onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	// Follower reads are linearizable, and served by any replica.
 	Follower = onelogv1.Consistency_CONSISTENCY_FOLLOWER
-	// Stale reads return the local state of any replica.
+	// Stale reads return the local state of any replica, at most 10 s old.
 	Stale = onelogv1.Consistency_CONSISTENCY_STALE
 )
 

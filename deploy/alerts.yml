@@ -53,7 +53,7 @@ groups:
           summary: "{{ $value | humanizePercentage }} of responses are refusals or unknown"
           description: "Check for overload, a hot shard, and clients that send invalid requests."
       - alert: OneLogOverloaded
-        expr: rate(onelog_refused_requests_total[1m]) > 0
+        expr: sum without (reason) (rate(onelog_refused_requests_total[1m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -81,7 +81,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A shard's time is {{ $value | humanizeDuration }} ahead of the clocks"
-          description: "Most of its clocks were ahead: records expired early, and session writes may fail. 'onelog status' names the shards. Check the clocks."
+          description: "Its time cannot be set back, so TTLs last too long and session writes may fail. 'onelog status' names the shards. Finish the upgrade of all nodes."
+      - alert: OneLogWallClockDeviates
+        expr: onelog_wall_clock_deviation_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off cluster time"
+          description: "Correct the clock before all nodes restart. If the wall clocks are right, run 'onelog accept-clock'."
       - alert: OneLogRepairIncomplete
         expr: max by (job) (onelog_controller_unsettled_shards) > 0
         for: 2h

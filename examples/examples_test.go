@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 const (
@@ -102,6 +102,18 @@ func TestPayment_IsCapturedOrReleasedButNotBoth(t *testing.T) {
 	b.requireError("not authorized", payment, "capture alice p3 1")
 	b.requireCounter(70, "{acct:alice}/balance")
 	b.requireCounter(0, "{acct:alice}/held")
+}
+
+func TestPayment_IsSettledAfterRefusedAttempts(t *testing.T) {
+	b, payment := startBank(t), buildExample(t, "payment")
+	for step, expectedBalance := range map[string]string{"capture": "0", "release": "30"} {
+		b.RequireSuccess("put", "{acct:"+step+"}/balance", "30")
+		b.requireError("not authorized", payment, fmt.Sprintf("%s %[1]s p1 30", step))
+		b.requireOutput("approved: balance 0", payment, fmt.Sprintf("authorize %s p1 30", step))
+		b.requireError(`its state is "authorized 30"`, payment, fmt.Sprintf("%s %[1]s p1 31", step))
+		b.requireOutput("approved: balance "+expectedBalance, payment, fmt.Sprintf("%s %[1]s p1 30", step))
+		b.requireCounter(0, "{acct:"+step+"}/held")
+	}
 }
 
 func TestTransfer_MovesMoneyOnceWhenTheCallerCrashesAfterAnyStep(t *testing.T) {

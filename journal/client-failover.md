@@ -8,7 +8,7 @@ Writes must resume within 1 s after a leader is paused or cut off, which TCP doe
 
 1. **Repeat a request on the next replica after 300 ms.** Not built. Once latency passes the timeout, every request is sent several times, and the followers' hints lead back to the same node.
 2. **gRPC keepalive.** Its minimum interval is 10 s, and it misses a node that answers pings but cannot commit.
-3. **Probe instead of repeating.** Chosen. Requests stay where they are. One probe per shard asks another replica, and requests move only when a different node serves the probe, which is a linearizable read. Hints alone move nothing, so stale or circular hints cannot cause a loop. A shard without a leader holds its requests in the client, where they remain "not applied". A ping separates a silent node (probed after 240 ms) from a slow one (after 500 ms).
+3. **Probe instead of repeating.** Chosen. Requests stay where they are. One probe per shard asks another replica, and requests move only when a different node serves the probe, which is a linearizable read. Hints alone move nothing, so stale or circular hints cannot cause a loop (`failover.md` later adds one bounded exception). A shard without a leader holds its requests in the client, where they remain "not applied". A ping separates a silent node (probed after 240 ms) from a slow one (after 500 ms).
 
 If the others keep naming a leader that only this client cannot reach, the client relays through one of them.
 

@@ -8,9 +8,9 @@ The target is 40% fewer device bytes per write than a server that logs twice, in
 
 ## The conventional server
 
-`bench/engines/patches/conventional-server.patch` applies to `9714680`. It is for benchmarks only, and can lose data.
+`bench/engines/patches/conventional-server.patch` applies to `693998d`, for the later comparison in `log-bytes.md`. Its version in that commit applies to `9714680`, and gave the figures below. It is for benchmarks only, and can lose data.
 
-    git checkout 9714680 && git apply conventional-server.patch && go build ./cmd/onelog
+    git checkout 693998d && git apply conventional-server.patch && go build ./cmd/onelog
     onelog server --memtable-budget 96MiB ...                        # WAL on
     BENCH_DISABLE_WAL=1 onelog server --memtable-budget 96MiB ...    # WAL off
 

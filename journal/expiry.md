@@ -84,3 +84,27 @@ A record that has expired by its flush is written as a tombstone, since an older
 `TestExpiry_CountsOnlyKeysWhenCompactionDiscardedValues` failed 104 of 192 runs under the race detector. It expects a rewrite after a second batch expires, and
 a compaction presumably discarded that batch first. The batch is now written as plain values, which no compaction discards, and 192 of 192 runs pass. Its
 assertions are unchanged, but it no longer expires a second batch of operands. This edit has had no second reader.
+
+## Space that did not follow the live data
+
+With TTLs under a minute the disks grew for over four minutes, and an idle cluster freed nothing. There were five causes.
+
+| Cause | Change | Added writes at peak |
+|---|---|---|
+| The log grew to its retention budget | See `log-bytes.md` | Fewer |
+| A shard waited for 2 MiB of expired records, which takes `payments` 6 minutes | Two thirds of a small shard are enough | At most half a byte per freed byte, in shards under 3 MiB |
+| A rewrite paused for 15 times its duration, also if it only dropped records | The pause counts only the share that was copied | None |
+| A deletion counted only its key | A flush looks up at most 16 deleted and 16 expired keys, and extrapolates | The rewrites that those deletions are worth |
+| Without writes, shard time stood still and nothing flushed | Each audit checks the idle shards, and their leaders log the time | None |
+
+A flush by age alone would have been simpler, but it writes a table for nearly every write of a quiet cluster. The mean record size instead of lookups would miss large values among small ones.
+Overwritten versions are still not counted: a compaction discards them without telling how many, so the estimate would start rewrites at peak.
+
+Three real processes with 16 shards and log budgets of 64 and 512 MiB, one run each. The figures are one node's MiB.
+
+| | Before | After |
+|---|---|---|
+| Tables, 25 s after 150 MB were deleted | 133 | 0, within 10 s |
+| Tables, 25 s after 150 MB more had expired | 266 | 0, within 5 s |
+| Tables during 100 s of `authorize` at 1,000/s with a TTL of 20 s, and 25 s after it | 47-62, and 51 | 48-61, and 0 |
+| The log at the end | 512 | 80 |

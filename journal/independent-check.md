@@ -235,3 +235,16 @@ A slow shard whose nodes answer pings promptly can now be probed more often; tha
 - A stale read can be forwarded, so the check of promise 3 shows what clients see, not which replica answered.
 - Not covered: bit flips, failed syncs, backup and restore, fleet changes, replacement of a node that stays down, roles, and overload.
 - The fault scripts and the probes depend on the test machines, and are not in the repository.
+
+## After the new write path
+
+A checker that had written none of the code ran `chaos` with three seeds (369,058 operations, 146 faults) and its own checker (713,304 operations,
+68 faults) on `03c99ce` and `bc8ce3a`, without a violation. Directed cases found these:
+
+| Finding | Result |
+|---|---|
+| Three nodes that were paused during `recover` served old data for about 15 ms after they resumed, and once acknowledged a write | Fixed: the end of a pause of 2 s now counts as a start |
+| An `Idempotency-Key` with a parameter was another key | Fixed |
+| A list with a dead endpoint of one cluster and a live one of another is accepted unless the cluster is named | Left: a dead endpoint tells nothing |
+| The simulation overrode disk waits that need no operator | Tightened |
+| `read_before_catch_up` is detected only by a unit test, the clone test never clones a leader, the quick `chaos` test has no fault of followers alone, and no test asserts a session write's result while shard time is ahead | Left |

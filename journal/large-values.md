@@ -71,3 +71,25 @@ the other shards' p99 was 25 and 20 ms, against 26 and 20 without these changes.
   tokens is 8%. One run with 1,024 in flight gave 21,000 writes/s at a p99 of 123 ms, against 23,900 at 1,163 ms with 4,096.
 - A limit on a shard's bytes in flight in the client was not built. It would have to be small enough for 33 shards to fit a node's
   queue, and so would cap a single shard with 1 MiB values at one or two requests.
+
+## Reads beside large writes
+
+With one leader per copyset, reads beside saturating writes of 100 KiB took seconds, of which only 15 to 39 ms were inside the node. The node had paused the
+client's only connection for memory, and the reads waited in it. Release 1.0.0 divided the same writes among five nodes, which could admit them all.
+
+A link now has at most 16 MiB of large requests outstanding, and small ones overtake the rest. A second connection for large requests would have doubled the
+state of liveness and failover, and was not built. Two runs each, with three workers per node on 12 cores of a busy host:
+
+| Version | Writes/s | Read p50, ms | Read p99, ms |
+|---|---|---|---|
+| Release 1.0.0 | 1,100, 1,000 | 91, 60 | 4,080, 4,489 |
+| Before | 900, 1,000 | 2,556, 1,548 | 2,884, 7,307 |
+| With the window | 1,000, 1,100 | 84, 45 | 231, 200 |
+
+## Flushes of large records
+
+`authorize` was 14% slower than in release 1.0.0. A flush had got a low priority, which locks its goroutine to a thread. Pebble passes each block to a writer
+goroutine through an unbuffered channel, so each block cost thread switches: 0.53 of the servers' 6.9 cores. Flushes whose records average 1 KiB or more now
+keep the normal priority. Two alternating pairs gave 54,600 and 60,000 writes/s, against 47,000 and 56,800.
+
+The other cause is one leader: in the first 4 to 6 s of a saturating load, until the leaders have spread, `authorize` reached 40,000 writes/s instead of 58,000.

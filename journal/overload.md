@@ -1,5 +1,7 @@
 # Overload: bounding the queue by its own speed
 
+This describes the first limiter. [`overload-delay.md`](overload-delay.md) has the one that replaced it.
+
 ## Problem
 
 At three times capacity, goodput and memory held, but accepted writes had a p99 of 1 to 2 s and refusals took up to 0.5 s. A worker

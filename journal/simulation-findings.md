@@ -1,6 +1,6 @@
 # What the simulation found
 
-Five bugs, all fixed. Each has a test in `internal/sim`. None broke linearizability or exactly-once; two expired records early, and three left a shard
+Five bugs, all fixed. Each has a test in `internal/testkit/sim`. None broke linearizability or exactly-once; two expired records early, and three left a shard
 unavailable. The schedule of a seed changed as faults were added, so old seed numbers do not reproduce them.
 
 ## 1. Two clock jumps in turn moved shard time by a day
@@ -117,3 +117,40 @@ random schedules avoid by letting no other fault overlap a rollback. The test no
 
 One run of this test and the steady follower's scenario under `-race` aborted after 0.6 s in the race detector itself (`ThreadSanitizer: CHECK failed`, `slot_locked`), without a report of a
 data race. Three later runs, together and alone, passed. The cause was not traced.
+
+## Five of 1,000 seeds did not recover in time
+
+Seeds 1 to 1,000 checked 2.8 million operations on the new write path without a wrong answer. Five did not reach a healthy cluster. All three causes are fixed.
+
+| Seeds | Observation | Cause | Fix |
+|---|---|---|---|
+| 36, 72, 638 | A follower stayed thousands of entries behind, at the index of a snapshot | At 128 KiB/s, each snapshot outlasted the log's retention | The log's tail travels with the snapshot |
+| 615 | A metadata group of four nodes lost its quorum to one wiped disk, 60 ms after a drain | The controller sent the removal and the new topology at once. A leader that got the removal first still counted four replicas, and left a placeholder | The controller removes a metadata voter only once the leader has its topology |
+| 228 | A shard never returned to its preferred leader | With 16 KiB of memtables that node was throttled in 2% of the leader's ticks, and each such tick restarted a delay of 6 s | The delay is twice the time of the throttling, up to 6 s |
+
+Seed 615 failed 6 of 8 runs, and passed 6 of 6 with the fix. `TestDrain_ThatShrinksTheMetadataGroupLeavesNoPlaceholder` stalls the leader's topology file, and so needs no luck.
+A refusal by the leader would have needed a new field in the request, and the controller already knows each node's topology version.
+
+Seed 228 passed ten reruns without the fix. A scenario with its options restarted the preferred leader twice, and the shards returned after 54 and 7.5 s.
+
+Until then every simulated machine counted as lightly loaded, so only lazy followers confirmed reads through a stream. Of each five seeds, two now have machines that are half busy, and one alternates every second.
+
+## 10,000 seeds on the new write path
+
+The binary had the `invariants` tag. Seeds 1 to 10,000 took 4 to 9 minutes on 25 machines of 8 vCPUs.
+
+| Commit | Seeds | Failed seeds | Checked operations | Flushes | Truncated segments | Elections | Membership changes | Snapshots |
+|---|---|---|---|---|---|---|---|---|
+| 00618ea | 1 to 10,000 | **2**, in the simulation itself | 28,199,190 | 8,021,826 | 4,393,835 | 191,255 | 131,159 | 54,213 |
+| 4adb6b4 | 10,001 to 12,250 | 0 | | | | | | |
+| c668bb1 | 1 to 10,000 | **1** | 28,189,272 | 7,999,022 | 4,239,009 | 190,844 | 130,852 | 54,060 |
+
+Seeds 5293 and 7193 stopped simulated time. With Pebble's mutex held, a rewrite's excise waited for a block that another reader was loading. In the dump of 5293, that reader slept for its simulated latency, and
+a third goroutine waited for the mutex. On a real clock the read ends. Since 4adb6b4, table reads end before an excise and take no time during it. Seed 5293 passed 184 reruns without that
+change, so only the dumps support it. An injected disk stall can still cause the same stop.
+
+Beside the seeds, `onelog chaos` ran twice for 5 minutes at 00618ea and once for 2 minutes at 4adb6b4: 680,069 operations, 273 faults, and no violation. It now sends bursts of concurrent retries. In an
+instrumented run of 15 s, 8,170 of them joined a pending original, and 302 took the position of a dropped one.
+
+**Open:** at c668bb1, seed 5241 exceeded the bound on the log's size, which is new in these schedules: 1,097,728 bytes against 1,048,576, with segments of 64 KiB and budgets of 512 KiB. The node had had a held flush
+that began 4 s earlier. 24 reruns passed, and the cause is not known. No seed gave a wrong answer. Two `chaos` runs of 4 minutes at that commit had 416,793 operations, 183 faults and no violation.

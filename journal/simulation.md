@@ -1,7 +1,7 @@
 # Simulation
 
 SIGKILL keeps the page cache, so tests on real processes say nothing about where the syncs are. They also cover few interleavings per minute. The
-simulation (`internal/sim`) runs production nodes, controllers and clients on an in-memory disk and network, in one `testing/synctest` bubble.
+simulation (`internal/testkit/sim`) runs production nodes, controllers and clients on an in-memory disk and network, in one `testing/synctest` bubble.
 [simulation-findings.md](simulation-findings.md) lists the bugs that it found.
 
 ## Decisions
@@ -78,7 +78,7 @@ A separate review, by a model that wrote none of these changes, read the edits t
 With its original budgets the snapshot test fails seeds 1 to 30 seven times (101 to 108 ms against 100) at the parent of `e6fc2be`, which made followers
 report throttling ([throttling.md](throttling.md)). At `769d63d`, with the same limit, it fails none. The test had been right.
 
-A second review, by a model that wrote none of them, read the later edits to tests and to `internal/sim`, `internal/chaos` and `internal/history`: `1578bf6`, and all
+A second review, by a model that wrote none of them, read the later edits to tests and to `internal/testkit/sim`, `internal/chaos` and `internal/testkit/history`: `1578bf6`, and all
 from `b172a6c` to `c14a142` except its own. None made a fault test weaker.
 
 | Edit | Verdict |

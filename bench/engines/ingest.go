@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/dorellpay/onelog/internal/engine"
-	"github.com/dorellpay/onelog/internal/memtable"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 

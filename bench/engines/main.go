@@ -17,7 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
-	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 )
 
 type config struct {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/bench"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/faultnode"
+	"github.com/dorellpay/onelog/internal/testkit/faultnode"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -33,7 +33,7 @@ func runHeldFlush(r *run) {
 	r.addFigure("held_shard", float64(held.ID))
 	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != held.ID })
 	r.targetNodeID = held.Placement[len(held.Placement)-1]
-	restartFollower := killNode(r)
+	restartFollower := killNode(r, r.targetNodeID)
 	r.sleepFor(r.load.Warmup)
 	r.runPhase(phaseBefore, r.baseline)
 
@@ -71,11 +71,11 @@ func runRestart(r *run) {
 	r.startCluster()
 	r.startLoad()
 	if r.cluster.NodeCount > 1 {
-		r.selectShardsNotLedByTargetNode()
+		r.selectShardsNotLedBy(r.targetNodeID)
 	}
 	r.runPhase(phaseBefore, r.load.Duration)
 	r.beginPhase("fill")
-	releaseFlushes := injectFaults(faultnode.Faults{HoldAllShards: true})(r)
+	releaseFlushes := injectFaults(faultnode.Faults{HoldAllShards: true})(r, r.targetNodeID)
 	budget := r.getSizeFlag("--log-replay-budget")
 	var status *nodev1.NodeStatus
 	r.waitUntil("the replay budget is full", statusInterval, func() bool {
@@ -83,7 +83,7 @@ func runRestart(r *run) {
 		return float64(status.ReplayBytes) >= fullReplayShare*budget || slices.ContainsFunc(status.Replicas, (*nodev1.ReplicaStatus).GetThrottled)
 	})
 	r.beginPhase(phaseFault)
-	restart := killNode(r)
+	restart := killNode(r, r.targetNodeID)
 	releaseFlushes()
 	requireSuccess(evictDirectory(r.getTargetNode().DataDirectory))
 	r.beginPhase(phaseRecovery)

@@ -22,7 +22,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/bench"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/faultnode"
+	"github.com/dorellpay/onelog/internal/testkit/faultnode"
 )
 
 // scenario runs its steps, finishes the load and adds its figures.
@@ -44,16 +44,17 @@ var scenarios = []scenario{
 	{"corrupt-disk", "a node returns with a damaged log", newRebuild(corruptLog), rebuildArguments},
 	{"dead-node", "a node stays down and is replaced elsewhere", runDeadNode, []string{"--nodes=10", "--shards=334"}},
 	{"large-shard", "one shard of --shard-mib is sent to a new replica", runLargeShard, nil},
-	{"kill", "SIGKILL", newFailover(killNode), nil},
-	{"peak-kill", "SIGKILL at the full shape and peak rate", newFailover(killNode), []string{"--nodes=45", "--shards=1500", "--rate=250000", "--keys=10000000"}},
-	{"pause", "SIGSTOP", newFailover(pauseNode), nil},
-	{"graceful-restart", "SIGTERM and restart", newFailover(restartGracefully), nil},
-	{"partition", "a node silently loses all traffic", newFailover(injectFaults(faultnode.Faults{DropInbound: true, DropOutbound: true})), nil},
-	{"peer-partition", "the same, but clients still reach it", newFailover(injectFaults(faultnode.Faults{DropInbound: true, DropOutbound: true, SpareClients: true})), nil},
-	{"inbound-partition", "a node receives nothing from its peers", newFailover(injectFaults(faultnode.Faults{DropInbound: true, SpareClients: true})), nil},
-	{"outbound-partition", "a node's peers receive nothing from it", newFailover(injectFaults(faultnode.Faults{DropOutbound: true, SpareClients: true})), nil},
-	{"hung-disk", "a node's writes and syncs block", newFailover(injectFaults(faultnode.Faults{StallDisk: true})), nil},
-	{"failed-sync", "a node's syncs fail", newFailover(failSyncs), nil},
+	{"kill", "SIGKILL", newFailover(killNode, killLimit), nil},
+	{"peak-kill", "SIGKILL at the full shape and peak rate", newFailover(killNode, killLimit), []string{"--nodes=45", "--shards=1500", "--rate=250000", "--keys=10000000"}},
+	{"pause", "SIGSTOP", newFailover(pauseNode, silentFaultLimit), nil},
+	{"stall", "SIGSTOP for 300 ms, which must cause no election", runStall, []string{"--faults=20", "--duration=530ms"}},
+	{"graceful-restart", "SIGTERM and restart", newFailover(restartGracefully, plannedChangeLimit), nil},
+	{"partition", "a node silently loses all traffic", newFailover(injectFaults(faultnode.Faults{DropInbound: true, DropOutbound: true}), silentFaultLimit), nil},
+	{"peer-partition", "the same, but clients still reach it", newFailover(injectFaults(faultnode.Faults{DropInbound: true, DropOutbound: true, SpareClients: true}), silentFaultLimit), nil},
+	{"inbound-partition", "a node receives nothing from its peers", newFailover(injectFaults(faultnode.Faults{DropInbound: true, SpareClients: true}), silentFaultLimit), nil},
+	{"outbound-partition", "a node's peers receive nothing from it", newFailover(injectFaults(faultnode.Faults{DropOutbound: true, SpareClients: true}), silentFaultLimit), nil},
+	{"hung-disk", "a node's writes and syncs block", newFailover(injectFaults(faultnode.Faults{StallDisk: true}), silentFaultLimit), nil},
+	{"failed-sync", "a node's syncs fail", newFailover(failSyncs, killLimit), nil},
 	{"full-disk", "all disks are full, and then have space again", runFullDisk, []string{"--duration=40s", "--timeout=5s"}},
 	{"overload", "three times the capacity, and then the normal rate", runOverload, []string{"--duration=20s", "--clients=4"}},
 	{"hot-shard", "a second load gives one key 100,000 writes/s, and then saturates it", runHotShard, nil},
@@ -68,6 +69,8 @@ type options struct {
 	baseline, stepTimeout time.Duration
 	targetNodeID          uint32
 	shardMiB, clientCount int
+	faultCount            int
+	failsZone             bool
 	keepsData             bool
 }
 
@@ -98,6 +101,8 @@ func newFlagSet(o *options) *pflag.FlagSet {
 	flags.DurationVar(&o.baseline, "baseline", 10*time.Second, "measured time before the fault, and again after the recovery")
 	flags.DurationVar(&o.stepTimeout, "step-timeout", 5*time.Minute, "timeout of each wait, such as for a rebuild")
 	flags.Uint32Var(&o.targetNodeID, "node", 1, "ID of the node that fails")
+	flags.BoolVar(&o.failsZone, "zone", false, "in a failover scenario, fail the zone of the metadata leader instead of --node")
+	flags.IntVar(&o.faultCount, "faults", 1, "number of times that a failover scenario or stall injects its fault")
 	flags.IntVar(&o.shardMiB, "shard-mib", 4096, "size of the shard in large-shard")
 	flags.BoolVar(&o.keepsData, "keep-data", false, "keep the cluster's directory, which is under TMPDIR")
 	return flags
@@ -122,6 +127,9 @@ func runCommand(ctx context.Context, arguments []string) error {
 	if o.targetNodeID == 0 || int(o.targetNodeID) > o.cluster.NodeCount || o.load.Rate == 0 || o.baseline < time.Second {
 		return fmt.Errorf("--node is %d, --rate is %v and --baseline is %s, expected a node from 1 to %d, a fixed rate and at least 1s",
 			o.targetNodeID, o.load.Rate, o.baseline, o.cluster.NodeCount)
+	}
+	if o.faultCount < 1 {
+		return fmt.Errorf("--faults is %d, expected at least 1", o.faultCount)
 	}
 	o.cluster.ServerArguments = flags.Args()
 	result, err := runScenario(ctx, selected, o)

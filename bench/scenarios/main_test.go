@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
-	"github.com/dorellpay/onelog/internal/faultnode"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/faultnode"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }

@@ -12,11 +12,14 @@ import (
 
 const (
 	overloadFactor = 3
-	// overloadRecoveryTime is the time after which latency must be normal again.
-	overloadRecoveryTime = 2 * time.Second
+	// overloadOnsetTime is the time after which latency must have adapted to a change of the rate.
+	overloadOnsetTime = 2 * time.Second
 	// overloadInFlight is above what the clients admit, so that they or the nodes refuse.
 	overloadInFlight = 1 << 21
-	quickRefusalMs   = 250
+	refusalLimitMs   = 10
+	overloadLimitMs  = 100
+	// onsetRefusalLimitMs allows for refusals of the backlog that precedes the limit.
+	onsetRefusalLimitMs = 250
 	// isolationLimit is how much one shard's trouble may raise the others' p99.
 	isolationLimit = 1.5
 	// overloadGeneratorRate is the write rate of one generator, with slack.
@@ -40,33 +43,38 @@ func runOverload(r *run) {
 	r.startLoad()
 	r.runPhase(phaseBefore, r.baseline)
 	r.generator.SetRate(overloadFactor * capacity)
+	r.runPhase("onset", overloadOnsetTime)
 	r.runPhase(phaseFault, r.load.Duration)
 	r.generator.SetRate(r.load.Rate)
-	r.runPhase(phaseRecovery, overloadRecoveryTime)
-	r.runPhase("recovered", overloadRecoveryTime)
+	r.runPhase(phaseRecovery, overloadOnsetTime)
+	r.runPhase("recovered", overloadOnsetTime)
 	r.finishLoad()
 
-	during := r.Load.GetPhase(phaseFault)
+	onset, during := r.Load.GetPhase("onset"), r.Load.GetPhase(phaseFault)
 	r.addFigure("capacity_writes_per_second", capacity)
 	r.addFigure("refused_count", float64(during.RefusedCount))
 	// Arrivals that the generator could not send mean less overload than intended.
-	r.addUpperTarget("dropped_count", float64(during.DroppedCount), 0)
+	r.addUpperTarget("dropped_count", float64(onset.DroppedCount+during.DroppedCount), 0)
 	r.addFigure("send_delay_p99_ms", during.SendDelay.P99)
 	r.addFigure("refusal_p50_ms", during.RefusalLatency.P50)
-	r.addUpperTarget("refusal_p99_ms", during.RefusalLatency.P99, quickRefusalMs)
+	r.addUpperTarget("refusal_p99_ms", during.RefusalLatency.P99, refusalLimitMs)
 	r.addFigure("node_refusal_count", r.getCounter(phaseFault, "refused_requests"))
-	r.addFigure("write_p99_ms", during.WriteLatency.P99)
-	r.addLowerTarget("goodput_share", during.WritesPerSecond/capacity, 0.8)
-	r.addUpperTarget("peak_node_rss_bytes", float64(during.Server.PeakNodeResidentBytes), r.getSizeFlag("--memory-budget"))
-	r.addUpperTarget("unknown_count", float64(during.UnknownCount), 0)
-	r.addUpperTarget("elections", r.getCounter(phaseFault, "elections"), 0)
+	r.addFigure("onset_write_p99_ms", onset.WriteLatency.P99)
+	r.addUpperTarget("onset_refusal_p99_ms", onset.RefusalLatency.P99, onsetRefusalLimitMs)
+	r.addLowerTarget("onset_goodput_share", onset.WritesPerSecond/capacity, 0.8)
+	r.addFigure("write_p50_ms", during.WriteLatency.P50)
+	r.addUpperTarget("write_p99_ms", during.WriteLatency.P99, overloadLimitMs)
+	r.addLowerTarget("goodput_share", during.WritesPerSecond/capacity, 0.9)
+	r.addUpperTarget("peak_node_rss_bytes", float64(max(onset.Server.PeakNodeResidentBytes, during.Server.PeakNodeResidentBytes)), r.getSizeFlag("--memory-budget"))
+	r.addUpperTarget("unknown_count", float64(onset.UnknownCount+during.UnknownCount), 0)
+	r.addUpperTarget("elections", r.getCounter("onset", "elections")+r.getCounter(phaseFault, "elections"), 0)
 	r.addSlowdownTarget("recovered", r.Load.GetPhase(phaseBefore).WriteLatency, r.Load.GetPhase("recovered").WriteLatency, isolationLimit)
 }
 
 func runHotShard(r *run) {
 	r.startCluster()
 	r.startLoad()
-	hot := keyspace.GetShard(keyspace.GetSlot(fmt.Appendf(nil, "{acct:%d}", sideFirstKey)), r.connection.ShardCount)
+	hot := keyspace.GetShard(keyspace.GetSlot(fmt.Appendf(nil, "%s%d}", bench.KeyPrefix, sideFirstKey)), r.connection.ShardCount)
 	r.selectSubset(func(shard uint32, _ []uint32) bool { return shard != hot })
 	r.runPhase(phaseBefore, r.baseline)
 	hotLoad := r.startSideLoad(bench.Config{Workload: "hot-key", GeneratorCount: 1, Rate: hotKeyRate})

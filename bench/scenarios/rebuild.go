@@ -33,12 +33,12 @@ const (
 type damage func(r *run, dataDirectory string)
 
 func wipeDisk(r *run, dataDirectory string) {
-	killNode(r)
+	killNode(r, r.targetNodeID)
 	requireSuccess(os.RemoveAll(dataDirectory))
 }
 
 func rollBackDisk(r *run, dataDirectory string) {
-	restart := killNode(r)
+	restart := killNode(r, r.targetNodeID)
 	requireSuccess(os.CopyFS(dataDirectory+".old", os.DirFS(dataDirectory)))
 	restart()
 	r.waitBalanced()
@@ -48,7 +48,7 @@ func rollBackDisk(r *run, dataDirectory string) {
 }
 
 func corruptLog(r *run, dataDirectory string) {
-	killNode(r)
+	killNode(r, r.targetNodeID)
 	requireSuccess(visitFiles(filepath.Join(dataDirectory, "log"), func(file *os.File) error {
 		_, err := file.WriteAt(bytes.Repeat([]byte{0xA5}, 64), 8192)
 		return err
@@ -59,7 +59,7 @@ func newRebuild(damageDisk damage) func(*run) {
 	return func(r *run) {
 		r.startCluster()
 		r.startLoad()
-		r.selectShardsNotLedByTargetNode()
+		r.selectShardsNotLedBy(r.targetNodeID)
 		r.runPhase(phaseBefore, r.baseline)
 		storeID := r.getTargetNodeStatus().Node.StoreId
 		r.beginPhase("damage")
@@ -101,7 +101,7 @@ func (r *run) measureRebuild(initialBytes uint64) {
 	r.addFigure("rebuild_seconds", seconds)
 	r.addFigure("snapshot_bytes", transferredBytes)
 	r.addFigure("overall_mb_per_second", transferredBytes/bytesPerMB/seconds)
-	r.addLowerTarget("transfer_mb_per_second", transferredBytes/bytesPerMB/lastByteAt.Sub(firstByteAt).Seconds(), 200)
+	r.addLowerTarget("transfer_mb_per_second", transferredBytes/bytesPerMB/lastByteAt.Sub(firstByteAt).Seconds(), 400)
 }
 
 func (r *run) addRebuildTargets() {
@@ -116,10 +116,10 @@ func (r *run) addRebuildTargets() {
 func runDeadNode(r *run) {
 	r.startCluster("--replacement-delay", replacementDelay.String())
 	r.startLoad()
-	r.selectShardsNotLedByTargetNode()
+	r.selectShardsNotLedBy(r.targetNodeID)
 	r.runPhase(phaseBefore, r.baseline)
 	r.beginPhase("damage")
-	killNode(r)
+	killNode(r, r.targetNodeID)
 	start := time.Now()
 	r.sleepFor(failoverTime)
 	r.beginPhase(phaseFault)

@@ -19,8 +19,8 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/faultnode"
 	"github.com/dorellpay/onelog/internal/router"
+	"github.com/dorellpay/onelog/internal/testkit/faultnode"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -234,8 +234,12 @@ func (r *run) selectSubset(matches func(shard uint32, nodeIDs []uint32) bool) {
 	requireSuccess(r.generator.SetSubset(shards))
 }
 
-func (r *run) selectShardsNotLedByTargetNode() {
-	r.selectSubset(func(_ uint32, nodeIDs []uint32) bool { return nodeIDs[0] != r.targetNodeID })
+// selectShardsNotLedBy selects all shards if there are none, as in a cluster of one copyset.
+func (r *run) selectShardsNotLedBy(leaderIDs ...uint32) (hasAny bool) {
+	isLedByOther := func(_ uint32, nodeIDs []uint32) bool { return !slices.Contains(leaderIDs, nodeIDs[0]) }
+	hasAny = len(r.connection.FindShards(isLedByOther)) > 0
+	r.selectSubset(func(shard uint32, nodeIDs []uint32) bool { return !hasAny || isLedByOther(shard, nodeIDs) })
+	return hasAny
 }
 
 // getSizeFlag returns the effective value of a size flag in the nodes' command.

@@ -8,18 +8,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/backup"
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 func init() { rootCommand.AddCommand(newBackupCommand()) }
 
 type backupSummary struct {
-	ClusterName string    `json:"cluster_name"`
-	ShardCount  int       `json:"shard_count"`
-	RecordCount uint64    `json:"record_count"`
-	SizeBytes   uint64    `json:"size_bytes"`
-	StartTime   time.Time `json:"start_time"`
-	EndTime     time.Time `json:"end_time"`
+	ClusterName   string    `json:"cluster_name"`
+	FormatVersion uint32    `json:"format_version"`
+	ShardCount    int       `json:"shard_count"`
+	RecordCount   uint64    `json:"record_count"`
+	SizeBytes     uint64    `json:"size_bytes"`
+	StartTime     time.Time `json:"start_time"`
+	EndTime       time.Time `json:"end_time"`
 }
 
 func newBackupCommand() *cobra.Command {
@@ -37,7 +38,10 @@ Each shard is consistent by itself, at some moment between the start and the end
 		if err != nil {
 			return err
 		}
-		summary := backupSummary{ClusterName: manifest.ClusterName, ShardCount: len(manifest.Shards), StartTime: manifest.StartTime, EndTime: manifest.EndTime}
+		summary := backupSummary{
+			ClusterName: manifest.ClusterName, FormatVersion: manifest.GetFormatVersion(), ShardCount: len(manifest.Shards),
+			StartTime: manifest.StartTime, EndTime: manifest.EndTime,
+		}
 		for _, shard := range manifest.Shards {
 			summary.RecordCount += shard.RecordCount
 			summary.SizeBytes += shard.SizeBytes
@@ -45,8 +49,8 @@ Each shard is consistent by itself, at some moment between the start and the end
 		if flags.json {
 			return printJSON(command.OutOrStdout(), summary)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Complete backup of cluster %q from %s: %d shards, %d records, %s.\n", summary.ClusterName,
-			summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes))
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Complete backup of cluster %q from %s: %d shards, %d records, %s, format version %d.\n", summary.ClusterName,
+			summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes), summary.FormatVersion)
 		return err
 	}
 	return command

@@ -31,8 +31,8 @@ func newBenchCommand() *cobra.Command {
 		Long: `Generate load, measure it and verify every answer.
 
 Arrivals follow a Poisson schedule, and latency counts from the scheduled time.
-The run OVERWRITES keys under {acct:N}/, so never point it at production data.
-Nothing else may write those accounts during the run.
+The run writes only keys under {bench:N}/, and leaves them in the cluster.
+Nothing else may write those keys during the run.
 The exit status is 0 if every answer was right; error_count reports timeouts.`,
 		Example: "  onelog bench --keys 100000 --rate 5000 --duration 10s\n  onelog bench --rate 0 --cluster-file onelog-data/cluster.json --json",
 		Args:    cobra.NoArgs,
@@ -43,7 +43,7 @@ The exit status is 0 if every answer was right; error_count reports timeouts.`,
 	options.load.AddFlags(flags)
 	flags.Var((*sizeValue)(&options.valueSize), "value-size", "replaces the size of the workload's values")
 	flags.StringVar(&options.connect.Interface, "interface", bench.Interfaces[0], "one of "+strings.Join(bench.Interfaces, ", "))
-	flags.IntVar(&options.connect.ClientCount, "clients", 1, "separate Go clients, each with its own connections and session")
+	flags.IntVar(&options.connect.ClientCount, "clients", 0, "separate Go clients, each with its own connections and session; 0 means 1, but 300 for services on the stream interface")
 	flags.StringVar(&options.clusterFile, "cluster-file", "", "cluster.json of a dev cluster: use its endpoints and certificates, and measure its CPU, disk writes and memory (Linux)")
 	flags.UintSliceVar(&options.subsetShards, "subset-shards", nil, "also report the write latency of these shards")
 	flags.UintSliceVar(&options.subsetNodes, "subset-not-led-by", nil, "also report the write latency of the shards whose preferred leader is none of these nodes")
@@ -55,6 +55,11 @@ func runBench(command *cobra.Command, options benchOptions) error {
 	err := options.load.Validate()
 	if err != nil {
 		return err
+	}
+	if options.connect.ClientCount == 0 {
+		if options.connect.ClientCount = 1; options.connect.Interface == "stream" {
+			options.connect.ClientCount = bench.GetDefaultClientCount(options.load.Workload)
+		}
 	}
 	if options.clusterFile != "" && !command.Flags().Changed("endpoints") {
 		nodes, err := devcluster.ReadFile(options.clusterFile)

@@ -78,6 +78,9 @@ The exit status is 0 only without violations. A check that times out is a violat
 
 func observeCluster(ctx context.Context, options chaos.Options, flags *clientFlags) (*chaos.Report, error) {
 	dialer, err := flags.getDialer()
+	if err == nil {
+		_, err = flags.findCluster(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

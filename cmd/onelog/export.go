@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/dorellpay/onelog/internal/bulk"
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/backup/bulk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 func init() { rootCommand.AddCommand(newExportCommand()) }

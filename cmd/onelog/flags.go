@@ -1,18 +1,23 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/rpc"
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/settings"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // defaultEndpoints are the first five nodes of the local dev cluster.
@@ -20,9 +25,10 @@ const defaultEndpoints = "127.0.0.1:7401,127.0.0.1:7404,127.0.0.1:7407,127.0.0.1
 
 // clientFlags are the flags of every command that connects to a cluster.
 type clientFlags struct {
-	endpoints []string
-	json      bool
-	tlsFiles  security.Files
+	endpoints              []string
+	clusterName, clusterID string
+	json                   bool
+	tlsFiles               security.Files
 }
 
 // addClientFlags adds the client flags to command and its subcommands.
@@ -34,6 +40,8 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	}
 	set := command.PersistentFlags()
 	set.StringSliceVar(&flags.endpoints, "endpoints", strings.Split(endpoints, ","), "client addresses of one or more nodes (also ONELOG_ENDPOINTS)")
+	set.StringVar(&flags.clusterName, "cluster-name", os.Getenv("ONELOG_CLUSTER_NAME"), "use only a cluster of this `name` (also ONELOG_CLUSTER_NAME)")
+	set.StringVar(&flags.clusterID, "cluster-id", os.Getenv("ONELOG_CLUSTER_ID"), "use only the cluster with this `ID`, which status shows (also ONELOG_CLUSTER_ID)")
 	set.BoolVar(&flags.json, "json", false, "print one JSON document on standard output")
 	settings.AddTLSFlags(set, &flags.tlsFiles)
 	return flags
@@ -55,8 +63,31 @@ func (f *clientFlags) getDialer() (rpc.Dialer, error) {
 }
 
 func (f *clientFlags) getClientConfig() (client.Config, error) {
-	tlsConfig, err := f.tlsFiles.LoadClientConfig()
-	return client.Config{Endpoints: f.getEndpoints(), TLS: tlsConfig}, err
+	config := client.Config{Endpoints: f.getEndpoints(), ClusterName: f.clusterName}
+	var err error
+	if f.clusterID != "" {
+		if config.ClusterID, err = strconv.ParseUint(f.clusterID, 10, 64); err != nil || config.ClusterID == 0 {
+			return config, fmt.Errorf("cluster ID %.40q is not a positive decimal integer", f.clusterID)
+		}
+	}
+	config.TLS, err = f.tlsFiles.LoadClientConfig()
+	return config, err
+}
+
+// findCluster returns the routing of the expected cluster, and restricts all later
+// connections to that cluster.
+func (f *clientFlags) findCluster(ctx context.Context) (*onelogv1.Routing, error) {
+	config, err := f.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	dialer := rpc.Dialer{Network: network.TCP{}, TLS: config.TLS}
+	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.FindCluster(ctx, config.Endpoints)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the cluster: %w", err)
+	}
+	f.clusterID = strconv.FormatUint(routing.ClusterId, 10)
+	return routing, nil
 }
 
 // printJSON writes value as one indented JSON document.

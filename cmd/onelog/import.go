@@ -1,32 +1,25 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/bulk"
-	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/disk"
-	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+	"github.com/dorellpay/onelog/internal/backup/bulk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 func init() { rootCommand.AddCommand(newImportCommand()) }
 
-const (
-	// standardStream is the file name of standard input or output.
-	standardStream = "-"
-	routingTimeout = 10 * time.Second
-)
+// standardStream is the file name of standard input or output.
+const standardStream = "-"
 
 type importCommand struct {
 	*cobra.Command
@@ -139,6 +132,10 @@ func (c *importCommand) importWithProgress(input io.Reader, size int64, options 
 }
 
 func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
+	routing, err := c.flags.findCluster(c.Context())
+	if err != nil {
+		return bulk.ImportSummary{}, err
+	}
 	config, err := c.flags.getClientConfig()
 	if err != nil {
 		return bulk.ImportSummary{}, err
@@ -148,10 +145,6 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 		return bulk.ImportSummary{}, err
 	}
 	defer store.Close()
-	routing, err := fetchRouting(c.Context(), c.flags)
-	if err != nil {
-		return bulk.ImportSummary{}, err
-	}
 	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), ID: bulk.NewImportID()}
 	if size < 0 && c.checkpointPath == "" {
 		return c.importWithProgress(input, size, options)
@@ -192,33 +185,4 @@ func (c *importCommand) openCheckpoint(clusterID uint64) (*bulk.Checkpoint, erro
 		}
 	}
 	return bulk.OpenCheckpoint(fs, path, clusterID, c.restart)
-}
-
-// fetchRouting needs no administrator role, unlike the topology.
-func fetchRouting(ctx context.Context, flags *clientFlags) (*onelogv1.Routing, error) {
-	dialer, err := flags.getDialer()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, routingTimeout)
-	defer cancel()
-	var result atomic.Pointer[onelogv1.Routing]
-	endpoints := flags.getEndpoints()
-	err = cluster.RunAll(len(endpoints), func(index int) error {
-		connection, err := dialer.Dial(endpoints[index])
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
-		routing, err := onelogv1.NewKVClient(connection).GetRouting(ctx, &onelogv1.GetRoutingRequest{})
-		if err == nil {
-			result.Store(routing)
-			cancel()
-		}
-		return err
-	})
-	if result.Load() == nil {
-		return nil, errors.Join(errors.New("no endpoint returned the cluster's routing"), err)
-	}
-	return result.Load(), nil
 }

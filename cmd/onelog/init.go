@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/discovery"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -44,6 +47,9 @@ An interrupted init can be repeated with the same arguments.`,
 
 // getNewNodes returns the nodes of a new cluster: addresses, or else the endpoints.
 func getNewNodes(command *cobra.Command, flags *clientFlags, addresses []string) ([]string, cluster.DialFunc, error) {
+	if command.Flags().Changed("cluster-name") || command.Flags().Changed("cluster-id") {
+		return nil, nil, errors.New("--cluster-name and --cluster-id select an existing cluster; a new one has the --cluster-name of its nodes")
+	}
 	if len(addresses) == 0 {
 		addresses = flags.getEndpoints()
 	} else if command.Flags().Changed("endpoints") {
@@ -74,5 +80,26 @@ func connectAdmin(command *cobra.Command, flags *clientFlags) (*cluster.Client, 
 	if err != nil {
 		return nil, err
 	}
-	return cluster.Connect(command.Context(), dialer.Dial, flags.getEndpoints())
+	config, err := flags.getClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	// A node that has met no peer since its start has a topology, but no routing.
+	routing, routingError := flags.findCluster(command.Context())
+	if errors.Is(routingError, discovery.ErrDifferentClusters) {
+		return nil, routingError
+	}
+	admin, err := cluster.Connect(command.Context(), dialer.Dial, flags.getEndpoints())
+	if err != nil {
+		return nil, errors.Join(err, routingError)
+	}
+	topology := admin.GetTopology()
+	expectedName, expectedID := cmp.Or(config.ClusterName, topology.ClusterName), cmp.Or(config.ClusterID, routing.GetClusterId(), topology.ClusterId)
+	if topology.ClusterName != expectedName || topology.ClusterId != expectedID {
+		admin.Close()
+		return nil, errors.Join(routingError,
+			fmt.Errorf("the topology is that of cluster %q (ID %d), expected %q (ID %d)", topology.ClusterName, topology.ClusterId, expectedName, expectedID))
+	}
+	flags.clusterID = strconv.FormatUint(expectedID, 10)
+	return admin, nil
 }

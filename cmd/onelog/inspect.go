@@ -11,10 +11,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
-	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 )
 
 func init() { rootCommand.AddCommand(newInspectCommand()) }
@@ -82,7 +83,7 @@ func inspectDirectory(fs disk.FS, directory string) (*inspectReport, error) {
 	report.Log, logErr = logstore.Inspect(fs, fs.PathJoin(directory, node.LogName))
 	report.Tables, tablesErr = engine.Inspect(fs, fs.PathJoin(directory, node.TablesName))
 	_, identityErr := disk.ReadFile(fs, fs.PathJoin(directory, "identity"), 1)
-	_, topologyErr := disk.ReadFile(fs, fs.PathJoin(directory, "topology"), 1)
+	_, _, topologyErr := disk.ReadVersionedFile(fs, fs.PathJoin(directory, "topology"), format.CurrentVersion)
 	for _, err := range []error{identityErr, topologyErr, logErr, tablesErr} {
 		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, os.ErrNotExist) {
 			report.Problems = append(report.Problems, err.Error())

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
-	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 )
 
 func TestInspect_RefusesDirectoryWithoutStoreAndWritesNothing(t *testing.T) {

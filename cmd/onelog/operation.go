@@ -93,7 +93,7 @@ func (d *dataCommand) executeRequest(message *onelogv1.Request) (*onelogv1.Respo
 			return nil, err
 		}
 		if d.client, err = client.New(ctx, config); err != nil {
-			return nil, newRefusalError(request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err))
+			return nil, newRefusalError(request.NewRefusalError(request.ReasonConnectionFailed, err.Error()))
 		}
 	}
 	response := d.client.Do(ctx, message)

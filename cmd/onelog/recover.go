@@ -8,7 +8,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 func init() { rootCommand.AddCommand(newRecoverCommand()) }
@@ -17,11 +17,11 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart shards that have lost their majority for good",
-		Long: `Give each shard without a majority a new membership, from its most recent surviving replica.
-Acknowledged writes that this replica has not applied are lost. Without --accept-data-loss,
+		Long: `Give each shard without a majority a new membership, from its most recent surviving log.
+Acknowledged writes that this log does not hold are lost. Without --accept-data-loss,
 the command only shows what it would do.
 
-A node named in --lost-nodes must never start again with its old data directory.
+If a node named in --lost-nodes returns and reaches a survivor, its data is erased and rebuilt.
 Each surviving replica passes through a temporary file under TMPDIR.`,
 		Args: cobra.NoArgs,
 	}

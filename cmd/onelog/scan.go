@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/jsonapi"
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -29,7 +30,7 @@ func newScanCommand() *cobra.Command {
 		Example: "  onelog scan '{acct:7}/hold/'",
 		Args:    cobra.ExactArgs(1),
 	}, func(d *dataCommand, arguments []string) error {
-		return runScan(d, &onelogv1.ScanRequest{Prefix: []byte(arguments[0]), StartAfter: []byte(startAfter)}, limit)
+		return runScan(d, &onelogv1.ScanRequest{Prefix: []byte(arguments[0]), StartAfter: []byte(startAfter), AllowEmpty: true}, limit)
 	})
 	d.Flags().StringVar(&startAfter, "start-after", "", "list only keys after this `key`")
 	d.Flags().UintVar(&limit, "limit", 0, "list at most this many records (0: all)")
@@ -49,12 +50,12 @@ func runScan(d *dataCommand, scan *onelogv1.ScanRequest, limit uint) error {
 		if err != nil {
 			return err
 		}
-		all.More = response.More
+		all.More, count = response.More, count+uint(len(response.Results))
+		request.AdvanceScan(scan, response)
 		if d.json {
 			all.Records = append(all.Records, jsonapi.NewPage(response).Records...)
 		}
 		for _, result := range response.Results {
-			count, scan.StartAfter = count+1, result.Key
 			if !d.json {
 				fmt.Fprintf(output, "%s\t%s\n", formatField(result.Key), formatField(result.Value))
 			}

@@ -4,8 +4,8 @@ import (
 	"os"
 
 	"github.com/dorellpay/onelog/internal/daemon"
+	"github.com/dorellpay/onelog/internal/server/statuspage"
 	"github.com/dorellpay/onelog/internal/servercmd"
-	"github.com/dorellpay/onelog/internal/statuspage"
 )
 
 func init() { rootCommand.AddCommand(servercmd.NewCommand(prepareServer)) }

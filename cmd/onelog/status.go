@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -12,7 +13,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/format"
 )
 
 func init() { rootCommand.AddCommand(newStatusCommand()) }
@@ -60,22 +63,34 @@ func newTable(output io.Writer) *tabwriter.Writer {
 func printStatus(output io.Writer, status *cluster.Status) error {
 	health := "healthy"
 	switch {
+	case len(status.DivergedReplicas) > 0:
+		health = "replicas have diverged"
 	case !status.AllShardsHaveLeader:
 		health = "partly unavailable"
 	case len(status.TimeAheadShards) > 0:
 		health = "shard time is ahead of the clocks"
+	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.LacksClusterTime }):
+		health = "some nodes do not know cluster time"
 	case !status.Healthy:
 		health = "available, not at its placement"
+	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.SlowReason != "" }):
+		health = "healthy, with slow nodes"
 	}
-	fmt.Fprintf(output, "Cluster %q: %d nodes, %d shards, %d replicas each: %s\n\n",
-		status.ClusterName, len(status.Nodes), status.ShardCount, status.ReplicaCount, health)
+	fmt.Fprintf(output, "Cluster %q: %d nodes, %d shards, %d replicas each: %s\nCluster ID: %d\n\n",
+		status.ClusterName, len(status.Nodes), status.ShardCount, status.ReplicaCount, health, status.ClusterID)
 	if err := printNodes(output, status.Nodes); err != nil {
 		return err
 	}
+	printShardProblems(output, status.DivergedReplicas)
+	if printShardProblems(output, status.WaitingReplicas); len(status.WaitingReplicas) > 0 {
+		fmt.Fprintln(output, `Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`)
+	}
 	table := newTable(output)
-	fmt.Fprintf(table, "\nShards without a leader:\t%s\n", formatIDs(status.LeaderlessShards))
+	fmt.Fprintf(table, "\nFormat version:\t%s\n", describeFormatVersion(status))
+	fmt.Fprintf(table, "Shards without a leader:\t%s\n", formatIDs(status.LeaderlessShards))
 	fmt.Fprintf(table, "Shards short of replicas:\t%s\n", formatIDs(status.UnderReplicatedShards))
 	fmt.Fprintf(table, "Shards changing members:\t%s\n", formatIDs(status.MovingShards))
+	fmt.Fprintf(table, "Shards with spread leaders:\t%s\n", formatIDs(status.SpreadShards))
 	fmt.Fprintf(table, "Shards pinning the log:\t%s\n", formatIDs(status.PinningShards))
 	fmt.Fprintf(table, "Throttled shards:\t%s\n", formatIDs(status.ThrottledShards))
 	fmt.Fprintf(table, "Shards ahead of the clocks:\t%s\n", formatList(status.TimeAheadShards, func(shard cluster.ShardStatus) string {
@@ -87,6 +102,19 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	return table.Flush()
 }
 
+func describeFormatVersion(status *cluster.Status) string {
+	var pendingIDs []uint32
+	for _, node := range status.Nodes {
+		if node.MaxFormatVersion < format.CurrentVersion {
+			pendingIDs = append(pendingIDs, node.ID)
+		}
+	}
+	if status.FormatVersion >= format.CurrentVersion || len(pendingIDs) == 0 {
+		return fmt.Sprint(status.FormatVersion)
+	}
+	return fmt.Sprintf("%d (%d once these nodes run this release: %s)", status.FormatVersion, format.CurrentVersion, formatIDs(pendingIDs))
+}
+
 func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
 	table := newTable(output)
 	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tLAG\tLOG\tREPLAY\tTABLES")
@@ -94,6 +122,9 @@ func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
 		state := node.State
 		if state == "active" && !node.Ready {
 			state = "catching up"
+		}
+		if node.SlowReason != "" {
+			state += ", slow"
 		}
 		if node.PlacementState != "active" {
 			state += ", " + node.PlacementState
@@ -104,6 +135,13 @@ func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
 	for _, node := range nodes {
 		if node.Problem != "" {
 			fmt.Fprintf(table, "Node %d (%s): %s\n", node.ID, node.State, escapeText(node.Problem))
+		}
+		if node.SlowReason != "" {
+			fmt.Fprintf(table, "Node %d is slow and yields its leaderships: %s\n", node.ID, escapeText(node.SlowReason))
+		}
+		if !clock.IsAgreement(node.WallClockAheadMs, 0) {
+			fmt.Fprintf(table, "Node %d: its wall clock differs from cluster time by %s; correct it, or run \"onelog accept-clock\"\n",
+				node.ID, (time.Duration(node.WallClockAheadMs) * time.Millisecond).Round(time.Second))
 		}
 		if len(node.PinningShards) > 0 {
 			fmt.Fprintf(table, "Node %d: log pinned by shards %s\n", node.ID, formatIDs(node.PinningShards))

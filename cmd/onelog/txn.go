@@ -20,7 +20,7 @@ func newTransactionCommand() *cobra.Command {
 		Long:  "Apply operations on one partition key atomically. The document is that of POST /v1/txn. Without an argument it is read from standard input.",
 		Example: `  onelog txn --idempotency-key payment-19 '{"operations": [
     {"increment": {"key": "{acct:7}/balance", "delta": -25, "min": 0}},
-    {"put": {"key": "{acct:7}/hold/19", "value": "25", "if_absent": true, "ttl": "168h"}}]}'`,
+    {"put": {"key": "{acct:7}/hold/19", "value": "25", "if_absent": true}}]}'`,
 		Args: cobra.MaximumNArgs(1),
 	}, runTransaction)
 	d.defineIdentityFlags()

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ var (
 // each step is one transaction.
 //
 // Each step has its own idempotency key. After client.ErrUnknown or a crash,
-// call it again: it returns the first result, a decline included.
+// call it again: it returns the first result. A declined authorization stays declined.
 type payment struct {
 	account, id string
 	amount      int64
@@ -68,16 +69,29 @@ func releasePayment(ctx context.Context, store *client.Client, p payment) (balan
 // settlePayment requires the state "authorized", so of a concurrent capture and
 // release exactly one succeeds.
 func settlePayment(ctx context.Context, store *client.Client, p payment, state string, refund int64) (balance int64, err error) {
+	// An idempotency key stores a refusal too. A call with a wrong amount, or before
+	// the authorization, must therefore end here, or it would block the correct call.
+	current, err := store.Get(ctx, p.getRecordKey())
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return 0, err
+	}
+	if !bytes.Equal(current.Value, p.encodeState("authorized")) && !bytes.Equal(current.Value, p.encodeState(state)) {
+		return 0, newStateError(current)
+	}
 	records, err := store.Transact(ctx, []client.Operation{
 		client.Put(p.getRecordKey(), p.encodeState(state), client.IfValue(p.encodeState("authorized"))),
 		client.Increment(p.getKey("balance"), refund),
 		client.Increment(p.getKey("held"), -p.amount),
 	}, client.WithIdempotencyKey(state+"/"+p.id))
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok {
-		return 0, fmt.Errorf("%w: its state is %q", errNotAuthorized, failure.Current.Value)
+		return 0, newStateError(failure.Current)
 	}
 	if err != nil {
 		return 0, err
 	}
 	return records[1].Counter, nil
+}
+
+func newStateError(current client.Record) error {
+	return fmt.Errorf("%w: its state is %q", errNotAuthorized, current.Value)
 }

@@ -1,75 +1,197 @@
-// Package admission bounds a shard's requests in progress by its own speed.
-// Leaders use it, and so do clients, because an overloaded node also reads its
-// streams late. See journal/overload.md.
+// Package admission bounds the queueing delay of a shard's requests. Leaders use it, and so do
+// clients, because most of an overloaded node's queue is in front of it. See journal/overload.md.
 package admission
 
-import "math"
-
-const (
-	// minLimit requests are admitted at any speed.
-	minLimit = 32
-	// windowMs is the time that a shard may need for its backlog.
-	windowMs = 200
-	// A backlog starts to count at backlogFactor times that, so a node that is
-	// merely slow for a few seconds, as during compactions, refuses nothing.
-	backlogFactor = 3
-	// overloadWindowCount consecutive windows with such a backlog are overload.
-	// One stall of any length extends over at most two.
-	overloadWindowCount = 3
+import (
+	"math"
+	"math/rand/v2"
 )
 
-// Limiter admits any burst. Under lasting overload its limit is what finished
-// in the last window, which by Little's law holds the latency near windowMs.
-// The zero value is usable. It is not concurrent.
+const (
+	// queueDelayMs is the delay that a limit allows beyond the shard's lowest latency.
+	queueDelayMs = 33
+	windowMs     = 3 * queueDelayMs
+	// A backlog is overload once it has grown or lingered in overloadWindowCount windows in a row, and
+	// is as many windows of work.
+	overloadWindowCount = 6
+	// slowdownMs must pass too, unless the arrivals have risen by half. The same arrivals were served before, and
+	// when a disk is slow, a commit takes as long for few requests as for many. See journal/overload-delay.md.
+	slowdownMs = 3000
+	// minBacklogCount requests are no overload at any speed.
+	minBacklogCount = 32
+	// Overload lasts while the excess of arrivals is above 1/marginDivisor of the results, plus their random variation.
+	marginDivisor = 16
+)
+
+// window counts the requests of a period. The arrivals include refused requests.
+type window struct {
+	durationMs                  int64
+	arrivalCount, finishedCount int
+}
+
+// getFinishedIn returns the number of requests that finish in durationMs at the window's rate.
+func (w window) getFinishedIn(durationMs int64) float64 {
+	return float64(w.finishedCount) * float64(durationMs) / float64(w.durationMs)
+}
+
+func (w window) isLongBacklog(requestCount int) bool {
+	return float64(requestCount-minBacklogCount) > w.getFinishedIn(overloadWindowCount*windowMs)
+}
+
+func (w *window) addWindow(other window) {
+	*w = window{w.durationMs + other.durationMs, w.arrivalCount + other.arrivalCount, w.finishedCount + other.finishedCount}
+}
+
+func (w window) getExcessCount() int { return w.arrivalCount - w.finishedCount }
+
+// isSurgeOver reports whether the arrivals exceed the rate of usual by half, beyond their random variation.
+func (w window) isSurgeOver(usual window) bool {
+	expectedCount := float64(usual.arrivalCount) * float64(w.durationMs) / float64(max(usual.durationMs, 1))
+	return float64(w.arrivalCount) > 1.5*expectedCount+2*math.Sqrt(expectedCount)
+}
+
+// Limiter admits any burst. Under lasting overload its limit is what finishes in the lowest latency plus
+// queueDelayMs, which by Little's law is then the latency. The zero value is usable. It is not concurrent.
 type Limiter struct {
 	windowStart int64
-	// The counts are of the current window.
-	finishedCount, refusedCount int
-	// backlogCount is the number of consecutive windows with too long a backlog.
-	backlogCount int
-	limit        int
+	current     window
+	// usual has the arrivals of about the last slowdownMs without a growing backlog.
+	usual window
+	// growth is the sum of the windows in which the backlog has grown or lingered. Under overload
+	// it is constant, and its rate is the shard's capacity.
+	growth window
+	// recent is the sum of the windows since the overload was last confirmed.
+	recent window
+	// windowCount counts the windows of growth up to overloadWindowCount, and under overload those of recent down from it.
+	windowCount int
+	// baseLatencyMs exceeds the lowest recent latency by 1, or is 0 before the first result.
+	baseLatencyMs int64
+	// meanCount is a moving average of the requests that finish in the base latency plus queueDelayMs.
+	meanCount float64
+	// limit is 0 without overload.
+	limit int
 }
 
-// AdmitRequest decides on a request that would make requestCount in progress.
-func (l *Limiter) AdmitRequest(requestCount int) bool {
-	if requestCount <= l.GetLimit() {
-		return true
+// Restart begins a window after a time without requests.
+func (l *Limiter) Restart(nowMs int64) {
+	l.recordUsualArrivals(window{durationMs: nowMs - l.windowStart, arrivalCount: l.current.arrivalCount})
+	l.endOverload()
+	l.windowStart = nowMs
+}
+
+func (l *Limiter) endOverload() { *l = Limiter{usual: l.usual, baseLatencyMs: l.baseLatencyMs} }
+
+func (l *Limiter) recordUsualArrivals(ended window) {
+	l.usual.addWindow(ended)
+	for l.usual.durationMs > slowdownMs {
+		l.usual = window{durationMs: l.usual.durationMs / 2, arrivalCount: l.usual.arrivalCount / 2}
 	}
-	l.RecordRefusal()
-	return false
 }
 
-// GetLimit returns the most requests that may be in progress.
-func (l *Limiter) GetLimit() int {
-	if l.IsOverloaded() {
-		return l.limit
-	}
-	return math.MaxInt
+// IsWithinLimit decides on a request that would make requestCount in progress. A limit of 0 admits all.
+//
+// The last slot is given at random. Otherwise the successor of a finished request
+// would always take it at once, and a caller that retries after a delay would starve.
+func IsWithinLimit(requestCount, limit int) bool {
+	return limit == 0 || requestCount < limit || requestCount == limit && rand.N(2) == 0
 }
 
-// RecordRefusal notes that a request was refused because of GetLimit.
-func (l *Limiter) RecordRefusal() { l.refusedCount++ }
+// AdmitRequest records an arrival, and applies limitPercent of the limit to it.
+func (l *Limiter) AdmitRequest(requestCount, limitPercent int) bool {
+	l.RecordArrivals(1)
+	return IsWithinLimit(requestCount, l.limit*limitPercent/100)
+}
 
-// IsOverloaded reports whether the limit applies.
-func (l *Limiter) IsOverloaded() bool { return l.backlogCount >= overloadWindowCount }
+// GetLimit returns the most requests that may be in progress, or 0 without overload.
+func (l *Limiter) GetLimit() int { return l.limit }
+
+// IsFarExceeded reports whether requestCount still includes the backlog from before the limit.
+func (l *Limiter) IsFarExceeded(requestCount int) bool {
+	return l.limit != 0 && requestCount > 2*l.limit
+}
+
+// RecordArrivals counts new requests, admitted or not.
+func (l *Limiter) RecordArrivals(count int) { l.current.arrivalCount += count }
 
 // RecordResult counts a request that was served.
-func (l *Limiter) RecordResult() { l.finishedCount++ }
+func (l *Limiter) RecordResult(latencyMs int64) {
+	l.current.finishedCount++
+	if l.baseLatencyMs == 0 || latencyMs < l.baseLatencyMs {
+		l.baseLatencyMs = max(latencyMs, 0) + 1
+	}
+}
 
 // UpdateLimit ends the window if it is long enough. A stall extends it. The
 // owner calls it several times per window, with monotonic milliseconds.
 func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
-	elapsed := nowMs - l.windowStart
-	if requestCount == 0 && l.finishedCount == 0 {
-		*l = Limiter{windowStart: nowMs}
-	} else if elapsed >= windowMs && l.finishedCount > 0 {
-		next := Limiter{windowStart: nowMs, limit: max(int(int64(l.finishedCount)*windowMs/elapsed), minLimit)}
-		if l.refusedCount > 0 || requestCount > backlogFactor*next.limit {
-			next.backlogCount = l.backlogCount + 1
+	ended := l.current
+	ended.durationMs = nowMs - l.windowStart
+	switch {
+	case ended.durationMs < windowMs:
+		return
+	case ended.finishedCount > 0:
+		if l.limit == 0 {
+			l.detectOverload(ended, requestCount)
+		} else {
+			l.continueOverload(ended, requestCount)
 		}
-		*l = next
+	case requestCount > 0:
+		return
+	default:
+		l.Restart(nowMs)
+	}
+	l.windowStart, l.current = nowMs, window{}
+}
+
+// computeLimit adds two standard deviations of a Poisson count. That favors the smaller
+// of the shards and clients that share a bottleneck, and so moves them toward equal shares.
+func computeLimit(meanCount float64) int { return int(meanCount+2*math.Sqrt(meanCount)) + 2 }
+
+func (l *Limiter) detectOverload(ended window, requestCount int) {
+	isGrowing := ended.getExcessCount() > 0 && requestCount > computeLimit(ended.getFinishedIn(l.baseLatencyMs+queueDelayMs))
+	// The backlog of an outage would take many times that outage to drain beside so many arrivals.
+	isLingering := 4*ended.arrivalCount >= 3*ended.finishedCount && ended.isLongBacklog(requestCount)
+	if !isGrowing && !isLingering {
+		// The base latency rises slowly, so that it follows a disk or network that has become slower.
+		l.growth, l.windowCount, l.baseLatencyMs = window{}, 0, l.baseLatencyMs+1
+		l.recordUsualArrivals(ended)
+		return
+	}
+	l.growth.addWindow(ended)
+	l.windowCount = min(l.windowCount+1, overloadWindowCount)
+	// Requests that timed out, or that a fixed limit has refused, are missing from requestCount.
+	backlogCount := max(requestCount, l.growth.getExcessCount())
+	isLasting := l.windowCount == overloadWindowCount && (l.growth.durationMs >= slowdownMs || l.growth.isSurgeOver(l.usual))
+	if isLasting && l.growth.isLongBacklog(backlogCount) {
+		l.meanCount = l.growth.getFinishedIn(l.baseLatencyMs + queueDelayMs)
+		l.limit = computeLimit(l.meanCount)
+	}
+}
+
+// continueOverload allows for a base latency that rises meanwhile, which looks like a queue. The limit then lowers
+// the rate and causes refusals by itself. So it has a floor, and ends once the arrivals are within the capacity.
+func (l *Limiter) continueOverload(ended window, requestCount int) {
+	// Arrivals this far below the capacity, beyond their random variation, need no further window to confirm the end.
+	capacityCount := l.growth.getFinishedIn(ended.durationMs)
+	if float64(ended.arrivalCount)+2*math.Sqrt(capacityCount) < 0.75*capacityCount && requestCount <= l.limit {
+		l.endOverload()
+		return
+	}
+	latencyMs := l.baseLatencyMs + queueDelayMs
+	l.meanCount = max(l.meanCount+ended.getFinishedIn(latencyMs), l.growth.getFinishedIn(latencyMs)) / 2
+	l.limit = computeLimit(l.meanCount)
+	l.recent.addWindow(ended)
+	if l.windowCount--; l.windowCount > 0 {
+		return
+	}
+	recent, finishedCount := l.recent, float64(l.recent.finishedCount)
+	hasExcess := float64(recent.getExcessCount()) > finishedCount/marginDivisor+math.Sqrt(finishedCount)
+	if hasExcess && float64(recent.arrivalCount) > l.growth.getFinishedIn(recent.durationMs) || l.IsFarExceeded(requestCount) {
+		l.recent, l.windowCount = window{}, overloadWindowCount
+	} else {
+		l.endOverload()
 	}
 }
 
 // HasBacklog reports whether UpdateLimit must run again, even if no request arrives.
-func (l *Limiter) HasBacklog() bool { return l.backlogCount > 0 }
+func (l *Limiter) HasBacklog() bool { return l.windowCount > 0 }

@@ -1,61 +1,262 @@
 package admission
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// queueModel is a shard that ticks every 50 ms.
-type queueModel struct {
+// capacityPerMs is the speed of the model's server.
+const capacityPerMs = 20
+
+// flow is the requests of one client for one shard.
+type flow struct {
 	Limiter
-	now          int64
-	requestCount int
+	// loadPercent is the mean arrival rate, as a share of the server's capacity.
+	loadPercent, requestCount int
+	// The remaining fields describe the latest run.
+	refusedCount int
+	latenciesMs  []int64
 }
 
-// runTicks returns the number of refusals. The counts are per tick.
-func (m *queueModel) runTicks(tickCount, arrivalCount, serviceCount int) (refusedCount int) {
-	for range tickCount {
-		for range arrivalCount {
-			if m.AdmitRequest(m.requestCount + 1) {
-				m.requestCount++
-			} else {
-				refusedCount++
+type modelRequest struct {
+	flow                *flow
+	arrivedAt, servedAt int64
+}
+
+// queueModel is a server with one queue for all flows, in steps of 1 ms.
+type queueModel struct {
+	flows        []*flow
+	random       *rand.Rand
+	now          int64
+	speedPercent int
+	// delayMs passes between the service of a request and its response.
+	delayMs         int64
+	queued, delayed []modelRequest
+}
+
+func newQueueModel(loadPercents ...int) *queueModel {
+	m := &queueModel{random: rand.New(rand.NewPCG(1, 2)), speedPercent: 100, delayMs: 2}
+	for _, loadPercent := range loadPercents {
+		m.flows = append(m.flows, &flow{loadPercent: loadPercent})
+	}
+	return m
+}
+
+func (m *queueModel) submitRequest(f *flow) (isAdmitted bool) {
+	if isAdmitted = f.AdmitRequest(f.requestCount+1, 100); isAdmitted {
+		f.requestCount++
+		m.queued = append(m.queued, modelRequest{flow: f, arrivedAt: m.now})
+	} else {
+		f.refusedCount++
+	}
+	return isAdmitted
+}
+
+func (m *queueModel) runStep() {
+	m.now++
+	for range 10 * capacityPerMs {
+		// Each trial is a thousandth of ten times the capacity.
+		draw := m.random.IntN(1000)
+		for _, f := range m.flows {
+			if draw -= f.loadPercent; draw < 0 {
+				m.submitRequest(f)
+				break
 			}
 		}
-		finishedCount := min(m.requestCount, serviceCount)
-		m.requestCount, m.finishedCount, m.now = m.requestCount-finishedCount, m.finishedCount+finishedCount, m.now+50
-		m.UpdateLimit(m.now, m.requestCount)
 	}
-	return refusedCount
-}
-
-func TestLimiter_BoundsBacklogAndKeepsThroughputUnderLastingOverload(t *testing.T) {
-	const serviceCount, windowTicks = 100, 4
-	var m queueModel
-	m.runTicks(60, 3*serviceCount, serviceCount)
-	for range 100 {
-		require.Equal(t, 2*serviceCount, m.runTicks(1, 3*serviceCount, serviceCount))
-		require.LessOrEqual(t, m.requestCount, windowTicks*serviceCount)
+	for range min(len(m.queued), capacityPerMs*m.speedPercent/100) {
+		m.queued[0].servedAt = m.now
+		m.queued, m.delayed = m.queued[1:], append(m.delayed, m.queued[0])
 	}
-	require.Zero(t, m.runTicks(2*windowTicks, serviceCount/2, serviceCount))
-	require.Zero(t, m.runTicks(1, 5000, serviceCount), "a burst after the overload")
-}
-
-func TestLimiter_RefusesNothingAfterStallOfAnyPhaseAndLength(t *testing.T) {
-	for phaseTicks := range 8 {
-		for stallTicks := range 40 {
-			var m queueModel
-			refusedCount := m.runTicks(phaseTicks, 100, 2000) + m.runTicks(stallTicks, 100, 0) + m.runTicks(40, 100, 2000)
-			require.Zero(t, refusedCount, "a stall of %d ticks after %d", stallTicks, phaseTicks)
+	for ; len(m.delayed) > 0 && m.now-m.delayed[0].servedAt >= m.delayMs; m.delayed = m.delayed[1:] {
+		f, latencyMs := m.delayed[0].flow, m.now-m.delayed[0].arrivedAt
+		f.requestCount, f.latenciesMs = f.requestCount-1, append(f.latenciesMs, latencyMs)
+		f.RecordResult(latencyMs)
+	}
+	for _, f := range m.flows {
+		if m.now%20 == 0 {
+			f.UpdateLimit(m.now, f.requestCount)
 		}
 	}
+}
+
+// runResult describes all flows together.
+type runResult struct {
+	refusedCount, goodputPercent int
+	p99Ms                        int64
+}
+
+func (m *queueModel) runFor(durationMs int) (result runResult) {
+	for _, f := range m.flows {
+		f.refusedCount, f.latenciesMs = 0, nil
+	}
+	for range durationMs {
+		m.runStep()
+	}
+	var latenciesMs []int64
+	for _, f := range m.flows {
+		result.refusedCount, latenciesMs = result.refusedCount+f.refusedCount, append(latenciesMs, f.latenciesMs...)
+	}
+	if slices.Sort(latenciesMs); len(latenciesMs) > 0 {
+		result.goodputPercent, result.p99Ms = 100*len(latenciesMs)/(capacityPerMs*durationMs), latenciesMs[len(latenciesMs)*99/100]
+	}
+	return result
+}
+
+func TestLimiter_BoundsDelayAndKeepsGoodputUnderLastingOverload(t *testing.T) {
+	for _, loadPercents := range [][]int{{300}, {150}, {110}, slices.Repeat([]int{6}, 50), {150, 75, 30, 20, 10, 5, 5, 3, 2}} {
+		for _, delayMs := range []int64{2, 30} {
+			m := newQueueModel(loadPercents...)
+			m.delayMs = delayMs
+			m.runFor(9000)
+			result := m.runFor(3000)
+			require.Less(t, result.p99Ms, delayMs+70, "loads %v", loadPercents)
+			require.Greater(t, result.goodputPercent, 95, "loads %v, delay %d ms", loadPercents, delayMs)
+
+			for _, f := range m.flows {
+				f.loadPercent /= 20
+			}
+			m.runFor(400)
+			for range 5000 {
+				require.True(t, m.submitRequest(m.flows[0]), "a burst after the overload")
+			}
+		}
+	}
+}
+
+func TestLimiter_AdmitsABurstSoonAfterTheLoadFallsToHalfTheCapacity(t *testing.T) {
+	for phaseMs := 0; phaseMs < overloadWindowCount*windowMs; phaseMs += 20 {
+		m := newQueueModel(300)
+		require.Positive(t, m.runFor(2000+phaseMs).refusedCount)
+		m.flows[0].loadPercent = 50
+		m.runFor(400)
+		for range 5000 {
+			require.True(t, m.submitRequest(m.flows[0]), "phase %d", phaseMs)
+		}
+	}
+}
+
+// Two results per window and four arrivals, of which one window in 55 has none.
+func TestLimiter_KeepsItsLimitThroughTheRandomVariationOfASmallFlow(t *testing.T) {
+	var l Limiter
+	now, requestCount := int64(0), 0
+	runWindow := func(arrivalCount int) {
+		for range arrivalCount {
+			if l.AdmitRequest(requestCount+1, 100) {
+				requestCount++
+			}
+		}
+		for range min(requestCount, 2) {
+			requestCount--
+			l.RecordResult(windowMs)
+		}
+		now += windowMs
+		l.UpdateLimit(now, requestCount)
+	}
+	for range 100 {
+		runWindow(4)
+	}
+	require.Positive(t, l.GetLimit())
+	runWindow(0)
+	require.Positive(t, l.GetLimit())
+}
+
+func TestLimiter_RefusesNothingAfterStallOrShortSlowdown(t *testing.T) {
+	for _, speedPercent := range []int{0, 5, 30} {
+		for phaseMs := 0; phaseMs < windowMs; phaseMs += 15 {
+			for _, durationMs := range []int{50, 100, 150, 200, 250, 300, 350, 400, 650, 900, 1150, 1400, 1650, 2000} {
+				m := newQueueModel(70)
+				m.runFor(300 + phaseMs)
+				m.speedPercent = speedPercent
+				refusedCount := m.runFor(durationMs).refusedCount
+				m.speedPercent = 100
+				require.Zero(t, refusedCount+m.runFor(1500).refusedCount, "%d%% speed for %d ms in phase %d", speedPercent, durationMs, phaseMs)
+			}
+		}
+	}
+}
+
+func TestLimiter_RefusesNothingWhileCommitsAreSlow(t *testing.T) {
+	m := newQueueModel(20, 5, 1)
+	m.runFor(1000)
+	for range 5 {
+		for _, m.delayMs = range []int64{100, 200, 300, 400, 500, 600, 700, 800, 900, 300, 2} {
+			require.Zero(t, m.runFor(150).refusedCount, "delay %d ms", m.delayMs)
+		}
+	}
+}
+
+func TestLimiter_LimitsASurgeSoonerThanALastingSlowdown(t *testing.T) {
+	surge, slowdown := newQueueModel(70), newQueueModel(70)
+	surge.runFor(5000)
+	slowdown.runFor(5000)
+	surge.flows[0].loadPercent, slowdown.speedPercent = 300, 25
+	require.Positive(t, surge.runFor(800).refusedCount)
+	require.Positive(t, slowdown.runFor(slowdownMs+2*windowMs).refusedCount)
 }
 
 func TestLimiter_RefusesNothingWhileALongBacklogDoesNotGrow(t *testing.T) {
-	const serviceCount, latencyTicks = 100, 10
-	var m queueModel
-	refusedCount := m.runTicks(1, (latencyTicks+1)*serviceCount, serviceCount)
-	require.Zero(t, refusedCount+m.runTicks(200, serviceCount, serviceCount))
-	require.Equal(t, latencyTicks*serviceCount, m.requestCount)
+	m := newQueueModel(100)
+	for range 500 * capacityPerMs {
+		m.submitRequest(m.flows[0])
+	}
+	require.Zero(t, m.runFor(10_000).refusedCount)
+}
+
+func TestLimiter_KeepsGoodputAfterTheBaseLatencyHasRisen(t *testing.T) {
+	m := newQueueModel(20)
+	m.runFor(1000)
+	m.delayMs = 150
+	m.runFor(40_000)
+	m.flows[0].loadPercent = 300
+	m.runFor(4000)
+	require.Greater(t, m.runFor(3000).goodputPercent, 95)
+}
+
+func TestLimiter_EndsWithTheOverloadIfTheBaseLatencyRoseMeanwhile(t *testing.T) {
+	m := newQueueModel(300)
+	m.runFor(3000)
+	m.delayMs = 150
+	m.runFor(3000)
+	m.flows[0].loadPercent = 70
+	m.runFor(2000)
+	require.Zero(t, m.runFor(3000).refusedCount)
+}
+
+func TestLimiter_LeavesOtherFlowsTheirShareBesideAFlood(t *testing.T) {
+	m := newQueueModel(0, 25, 10, 1)
+	m.runFor(1000)
+	m.flows[0].loadPercent = 300
+	m.runFor(10_000)
+	m.runFor(3000)
+	for _, f := range m.flows[1:] {
+		require.Zero(t, f.refusedCount, "the flow with %d%% load", f.loadPercent)
+	}
+}
+
+func TestIsWithinLimit_GivesTheLastSlotAtRandom(t *testing.T) {
+	admittedCount := 0
+	for range 1000 {
+		require.True(t, IsWithinLimit(9, 10))
+		require.False(t, IsWithinLimit(11, 10))
+		if IsWithinLimit(10, 10) {
+			admittedCount++
+		}
+	}
+	require.InDelta(t, 500, admittedCount, 200)
+}
+
+func TestLimiter_ClearsBacklogOfAnOutageAtHighLoad(t *testing.T) {
+	m := newQueueModel(95)
+	m.runFor(1000)
+	m.speedPercent = 0
+	m.runFor(3000)
+	m.speedPercent = 100
+	m.runFor(5000)
+	result := m.runFor(2000)
+	require.Zero(t, result.refusedCount)
+	require.Less(t, result.p99Ms, int64(queueDelayMs))
 }

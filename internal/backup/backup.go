@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // Create copies every data shard from its leader into a directory that is
-// absent or empty. Each node sends one shard at a time. onProgress may be nil.
+// absent or empty. A node sends up to cluster.MaxReadsPerNode shards at a time. onProgress may be nil.
 func Create(ctx context.Context, client *cluster.Client, directory Directory, onProgress cluster.ProgressFunc) (*Manifest, error) {
 	if err := disk.MakeDirectory(directory.FS, directory.Path); err != nil {
 		return nil, err
@@ -30,9 +31,9 @@ func Create(ctx context.Context, client *cluster.Client, directory Directory, on
 		Shards:       make([]ShardFile, len(topology.Shards)-1),
 	}
 	getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
-	err := cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getLeader, 1, onProgress, func(ctx context.Context, shardID uint32) error {
+	err := cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getLeader, cluster.MaxReadsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
 		return client.CallLeader(ctx, shardID, func(address string) error {
-			return readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) (err error) {
+			return readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) (err error) {
 				manifest.Shards[shardID-1], err = writeShardFile(ctx, directory, shardID, receive)
 				return err
 			})

@@ -15,11 +15,12 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -133,7 +134,7 @@ func TestRestore_RefusesDamagedBackupAndLeavesNodesEmpty(t *testing.T) {
 		_, err := backup.Verify(t.Context(), location, nil)
 		require.ErrorIs(t, err, backup.ErrDamaged, "bit %d", bit)
 	}
-	require.NoError(t, disk.WriteFile(location.FS, filepath.Join(intact, "MANIFEST"), 2, []byte("{}")))
+	require.NoError(t, disk.WriteFile(location.FS, filepath.Join(intact, "MANIFEST"), format.CurrentVersion+1, []byte("{}")))
 	empty.RequireFailure("unsupported format version", "restore", intact)
 	empty.RequireFailure("replica count 3 exceeds node count 1", "restore", later, "--replicas", "3")
 	empty.RequireSuccess("restore", later)

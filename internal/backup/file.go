@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -37,9 +37,16 @@ func (d *fileDigest) Write(data []byte) (int, error) {
 }
 
 // describeStream verifies a snapshot stream whose bytes pass through digest.
-func describeStream(ctx context.Context, shardID uint32, receive receiveFunc, digest *fileDigest) (ShardFile, error) {
+func describeStream(ctx context.Context, shardID uint32, receive snapshot.ReceiveFunc, digest *fileDigest) (ShardFile, error) {
 	file := ShardFile{ShardID: shardID}
-	state, err := snapshot.Read(ctx, receive, nil, func(_, _ []byte) error {
+	observeVersion := func() (*nodev1.SnapshotChunk, error) {
+		chunk, err := receive()
+		if version := snapshot.GetVersion(chunk); chunk.GetState() != nil && version > 1 {
+			file.FormatVersion = uint32(version)
+		}
+		return chunk, err
+	}
+	state, err := snapshot.Read(ctx, observeVersion, nil, func(_, _ []byte) error {
 		file.RecordCount++
 		return nil
 	})
@@ -49,7 +56,7 @@ func describeStream(ctx context.Context, shardID uint32, receive receiveFunc, di
 
 // writeShardFile verifies a stream and stores it atomically. The caller syncs
 // the directory. Errors of the file system are permanent.
-func writeShardFile(ctx context.Context, directory Directory, shardID uint32, receive receiveFunc) (ShardFile, error) {
+func writeShardFile(ctx context.Context, directory Directory, shardID uint32, receive snapshot.ReceiveFunc) (ShardFile, error) {
 	path := directory.getShardPath(shardID)
 	output, err := directory.FS.Create(path+disk.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -78,7 +85,7 @@ func writeShardFile(ctx context.Context, directory Directory, shardID uint32, re
 }
 
 // readShardFile passes a shard's file to consume, and copies its bytes to digest.
-func readShardFile(directory Directory, shardID uint32, digest io.Writer, consume func(receiveFunc) error) error {
+func readShardFile(directory Directory, shardID uint32, digest io.Writer, consume func(snapshot.ReceiveFunc) error) error {
 	path := directory.getShardPath(shardID)
 	input, err := directory.FS.Open(path)
 	if err != nil {
@@ -102,7 +109,7 @@ func readShardFile(directory Directory, shardID uint32, digest io.Writer, consum
 // describeShardFile verifies the checksums within a shard's file.
 func describeShardFile(ctx context.Context, directory Directory, shardID uint32) (file ShardFile, err error) {
 	digest := &fileDigest{hash: sha256.New()}
-	err = readShardFile(directory, shardID, digest, func(receive receiveFunc) error {
+	err = readShardFile(directory, shardID, digest, func(receive snapshot.ReceiveFunc) error {
 		file, err = describeStream(ctx, shardID, receive, digest)
 		return err
 	})

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -81,43 +80,15 @@ func (i installation) isInstalled(ctx context.Context, node nodev1.NodeClient, m
 }
 
 func (i installation) sendSnapshot(ctx context.Context, node nodev1.NodeClient, member *nodev1.Member) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(stallTimeout, cancel)
-	defer watchdog.Stop()
-	stream, err := node.InstallSnapshot(ctx)
-	if err != nil {
-		return err
-	}
-	send := func(chunk *nodev1.SnapshotChunk) error {
-		watchdog.Reset(stallTimeout)
-		err := stream.Send(chunk)
-		if errors.Is(err, io.EOF) {
-			_, err = stream.Recv() // The cause is the stream's status.
-		}
-		return err
-	}
 	target := &nodev1.SnapshotTarget{ClusterId: i.topology.ClusterId, StoreId: member.StoreId, ShardId: i.shardID, ReplicaId: member.ReplicaId, Bootstrap: true}
-	if err := send(&nodev1.SnapshotChunk{Target: target}); err != nil {
-		return err
-	}
-	if _, err := stream.Recv(); err != nil {
-		return err
-	}
-	if err := errors.Join(i.writeSnapshot(ctx, send), stream.CloseSend()); err != nil {
-		return err
-	}
-	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		return errors.Join(errors.New("the node did not confirm the snapshot"), err)
-	}
-	return nil
+	return snapshot.Install(ctx, node, target, stallTimeout, func(send snapshot.SendFunc) error { return i.writeSnapshot(ctx, send) })
 }
 
-func (i installation) writeSnapshot(ctx context.Context, send func(*nodev1.SnapshotChunk) error) error {
+func (i installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc) error {
 	if i.shardID == keyspace.MetadataShard {
 		return snapshot.WriteEmpty(&nodev1.AppliedState{Index: 1, Term: 1, Membership: i.membership}, send)
 	}
-	return readShardFile(i.source, i.shardID, io.Discard, func(receive receiveFunc) error {
+	return readShardFile(i.source, i.shardID, io.Discard, func(receive snapshot.ReceiveFunc) error {
 		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
 			state.Membership = i.membership
 			// Lost writes may have deleted keys, so the fence is no longer valid.

@@ -15,13 +15,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
-const (
-	manifestName    = "MANIFEST"
-	manifestVersion = 1
-)
+const manifestName = "MANIFEST"
 
 // ErrDamaged reports a backup that is incomplete or fails a checksum.
 var ErrDamaged = errors.New("damaged or incomplete backup")
@@ -48,6 +46,16 @@ type Manifest struct {
 	Shards []ShardFile `json:"shards"`
 }
 
+// GetFormatVersion returns the highest format version of the shards. It is the
+// version of the manifest's envelope, so an older release refuses the backup.
+func (m *Manifest) GetFormatVersion() uint32 {
+	version := uint32(1)
+	for _, file := range m.Shards {
+		version = max(version, file.FormatVersion)
+	}
+	return version
+}
+
 // computeDigest identifies the backup wherever it is stored.
 func (m *Manifest) computeDigest() ([]byte, error) {
 	payload, err := json.Marshal(m)
@@ -70,6 +78,8 @@ type ShardFile struct {
 	RecordCount uint64 `json:"record_count"`
 	SizeBytes   uint64 `json:"size_bytes"`
 	SHA256      string `json:"sha256"`
+	// FormatVersion is 0 for version 1, whose manifests lack the field.
+	FormatVersion uint32 `json:"format_version,omitempty"`
 }
 
 func writeManifest(directory Directory, manifest *Manifest) error {
@@ -77,11 +87,11 @@ func writeManifest(directory Directory, manifest *Manifest) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), manifestVersion, payload)
+	return disk.WriteFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), manifest.GetFormatVersion(), payload)
 }
 
 func readManifest(directory Directory) (*Manifest, error) {
-	payload, err := disk.ReadFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), manifestVersion)
+	payload, _, err := disk.ReadVersionedFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), format.CurrentVersion)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	} else if err != nil {

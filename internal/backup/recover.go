@@ -9,12 +9,14 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// membershipGap exceeds the membership changes that a lost majority can have
-// committed without a survivor.
+// membershipGap exceeds the changes of a membership, or of the topology, that a
+// lost majority can have committed without a survivor.
 const membershipGap = 1 << 16
 
 // Source is where a recovered shard's data comes from.
@@ -46,8 +48,9 @@ type ShardRecovery struct {
 type Recovery struct {
 	Shards []ShardRecovery `json:"shards"`
 
-	survey *cluster.Survey
-	backup *Directory
+	survey       *cluster.Survey
+	backup       *Directory
+	lostStoreIDs []uint64
 }
 
 // PlanRecovery finds the shards without a majority of running voters. It changes
@@ -69,7 +72,7 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uin
 	if err != nil {
 		return nil, err
 	}
-	recovery := &Recovery{Shards: []ShardRecovery{}, survey: survey, backup: backup}
+	recovery := &Recovery{Shards: []ShardRecovery{}, survey: survey, backup: backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
 		if planner.HasMajority(report.Membership, func(member *nodev1.Member) bool { return report.FindReplica(member) != nil }) {
@@ -87,8 +90,8 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uin
 		case shardID == keyspace.MetadataShard:
 			shard.Source = SourceTopology
 		case len(report.Replicas) > 0:
-			survivor := slices.MaxFunc(report.Replicas, func(a, b planner.Replica) int { return cmp.Compare(a.Status.AppliedIndex, b.Status.AppliedIndex) })
-			shard.Source, shard.SourceNodeID, shard.Index = SourceReplica, survivor.NodeID, survivor.Status.AppliedIndex
+			survivor := chooseSurvivor(report)
+			shard.Source, shard.SourceNodeID, shard.Index = SourceReplica, survivor.NodeID, survivor.Status.LastIndex
 		case manifest == nil:
 			return nil, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
 		default:
@@ -99,7 +102,33 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uin
 		}
 		recovery.Shards = append(recovery.Shards, shard)
 	}
-	return recovery, nil
+	if len(recovery.Shards) == 0 {
+		return recovery, nil
+	}
+	return recovery, checkSurvivorReleases(survey)
+}
+
+// chooseSurvivor returns the replica that Raft would elect: the one whose last
+// entry has the highest term, and then the highest index.
+func chooseSurvivor(report *planner.ShardReport) planner.Replica {
+	// The terms of a replica that an earlier recovery replaced are not comparable.
+	current := slices.DeleteFunc(slices.Clone(report.Replicas), func(replica planner.Replica) bool {
+		return replica.Status.Membership.GetVersion()+membershipGap <= report.Membership.GetVersion()
+	})
+	return slices.MaxFunc(current, func(a, b planner.Replica) int {
+		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex))
+	})
+}
+
+// checkSurvivorReleases refuses the first release, which exports no unapplied
+// entries and fences no store.
+func checkSurvivorReleases(survey *cluster.Survey) error {
+	for _, descriptor := range survey.Topology.Nodes {
+		if status := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, status) && format.GetSupportedVersion(status) < 2 {
+			return fmt.Errorf("node %d runs release 1.0, with which a recovery loses writes that the survivors hold; restart the node with this release", descriptor.Id)
+		}
+	}
+	return nil
 }
 
 func loadRecoveryManifest(topology *nodev1.Topology, backup *Directory) (*Manifest, error) {
@@ -110,6 +139,9 @@ func loadRecoveryManifest(topology *nodev1.Topology, backup *Directory) (*Manife
 	if err == nil && (manifest.ClusterName != topology.ClusterName || len(manifest.Shards) != len(topology.Shards)-1) {
 		return nil, fmt.Errorf("backup is of cluster %q with %d shards, expected %q with %d",
 			manifest.ClusterName, len(manifest.Shards), topology.ClusterName, len(topology.Shards)-1)
+	}
+	if err == nil && manifest.GetFormatVersion() > format.GetReservedVersion(topology) {
+		return nil, fmt.Errorf("backup has format version %d, but the cluster has format version %d", manifest.GetFormatVersion(), format.GetVersion(topology))
 	}
 	return manifest, err
 }
@@ -149,10 +181,16 @@ func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
 	return chosen
 }
 
-// Execute replaces the replicas of the planned shards. It stores surviving
+// Execute fences the lost stores, and replaces the planned shards. It stores surviving
 // replicas in scratch while it installs them. Each installation is atomic, so
 // an interrupted recovery loses nothing more and can be planned again.
 func (r *Recovery) Execute(ctx context.Context, client *cluster.Client, scratch Directory, onProgress cluster.ProgressFunc) error {
+	if len(r.Shards) == 0 {
+		return nil
+	}
+	if err := r.fenceLostStores(ctx, client); err != nil {
+		return fmt.Errorf("fence the lost stores: %w", err)
+	}
 	shards := make(map[uint32]ShardRecovery)
 	var shardIDs []uint32
 	for _, shard := range r.Shards {
@@ -170,21 +208,12 @@ func (r *Recovery) Execute(ctx context.Context, client *cluster.Client, scratch 
 
 func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, shard ShardRecovery, source Directory) error {
 	topology := r.survey.Topology
-	// A new metadata group takes its plan from the topology of whichever node leads it.
-	for _, nodeID := range shard.NodeIDs {
-		setCtx, cancel := context.WithTimeout(ctx, stallTimeout)
-		_, err := client.GetNode(r.survey.GetAddress(nodeID)).SetTopology(setCtx, topology)
-		cancel()
-		if err != nil {
-			return err
-		}
-	}
 	switch shard.Source {
 	case SourceBackup:
 		source = *r.backup
 	case SourceReplica:
 		address, request := r.survey.GetAddress(shard.SourceNodeID), &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true}
-		if err := readShard(ctx, client, address, request, func(receive receiveFunc) error {
+		if err := readShard(ctx, client, address, request, func(receive snapshot.ReceiveFunc) error {
 			_, err := writeShardFile(ctx, source, shard.ShardID, receive)
 			return err
 		}); err != nil {

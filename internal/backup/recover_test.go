@@ -10,8 +10,8 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 )
 
 func TestRecover_RestartsShardsAndMetadataFromSurvivors(t *testing.T) {

@@ -39,7 +39,7 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	if err != nil {
 		return nil, err
 	}
-	options.Cluster.ShardCount = len(manifest.Shards)
+	options.Cluster.ShardCount, options.Cluster.MinFormatVersion = len(manifest.Shards), manifest.GetFormatVersion()
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, manifest.ReplicaCount)
 	topology, err := cluster.CreateEmpty(ctx, options.Cluster, &nodev1.Restore{ManifestDigest: digest, VersionGap: manifest.computeVersionGap()})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -20,12 +21,9 @@ const stallTimeout = 2 * time.Minute
 // node ends a stream whose consumer stalls, which is no sign of a missing leader.
 var errBrokenAfterProgress = errors.New("the stream broke after it had delivered new records")
 
-// receiveFunc returns the next chunk of a snapshot, or io.EOF.
-type receiveFunc = func() (*nodev1.SnapshotChunk, error)
-
 // StreamRecords reads a linearizable snapshot of one shard from its leader, and
 // visits the live records in engine key order. The arguments of visit are valid
-// during the call only, and its error ends the stream.
+// during the call only, and its error ends the stream. Every expiry is a deadline time.
 //
 // If the stream breaks, it continues after the last visited key in a newer
 // snapshot. So each key is visited at most once, and every key that exists
@@ -35,6 +33,11 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
 ) error {
 	var lastKey []byte
+	var shardTime shardtime.Time
+	visitState := func(state *nodev1.AppliedState) error {
+		shardTime = shardtime.FromState(state)
+		return markPermanent(visitCounter(state.LastVersion))
+	}
 	add := func(key, encoded []byte) error {
 		if bytes.Compare(key, lastKey) <= 0 {
 			return nil
@@ -45,15 +48,19 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 			err = fmt.Errorf("engine key %q is shorter than its prefix", key)
 		}
 		if err == nil {
-			err = visit(keyspace.Kind(key[keyspace.PrefixSize-1]), key[keyspace.PrefixSize:], record)
+			kind := keyspace.GetKind(key)
+			if kind == keyspace.KindIdempotency && record.ExpiresAt != 0 {
+				record.ExpiresAt = shardTime.ToDeadline(record.ExpiresAt)
+			}
+			err = visit(kind, key[keyspace.PrefixSize:], record)
 		}
 		return markPermanent(err)
 	}
 	for {
 		err := client.CallLeader(ctx, shardID, func(address string) error {
 			startKey := string(lastKey)
-			err := readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive receiveFunc) error {
-				_, err := snapshot.Read(ctx, observeCounter(receive, visitCounter), nil, add)
+			err := readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
+				_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, add)
 				return err
 			})
 			if _, isPermanent := errors.AsType[cluster.PermanentError](err); err != nil && !isPermanent && string(lastKey) != startKey {
@@ -67,24 +74,8 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 	}
 }
 
-// observeCounter passes a snapshot's highest version to visitCounter when the
-// second chunk is requested, by which time the first has been verified.
-func observeCounter(receive receiveFunc, visitCounter func(lastVersion uint64) error) receiveFunc {
-	var state *nodev1.AppliedState
-	return func() (*nodev1.SnapshotChunk, error) {
-		if state != nil {
-			if err := visitCounter(state.LastVersion); err != nil {
-				return nil, markPermanent(err)
-			}
-		}
-		chunk, err := receive()
-		state = chunk.GetState()
-		return chunk, err
-	}
-}
-
 // readShard passes one ReadShard stream to consume.
-func readShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, consume func(receiveFunc) error) error {
+func readShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, consume func(snapshot.ReceiveFunc) error) error {
 	slots := client.GetReadSlots(address)
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return err

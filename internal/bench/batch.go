@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/fifo"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -17,10 +18,10 @@ const (
 	batchInFlightBytes = 32 << 20
 	batchWorkerCount   = 4
 	batchTimeout       = 2 * time.Minute
-	minRetryDelay      = 20 * time.Millisecond
-	progressInterval   = 2 * time.Second
-	// starvedRefusalCount refusals take about 3 s.
-	starvedRefusalCount = 50
+	// A round of a retryQueue ends after maxRoundRefusalCount refusals.
+	retryRoundDelay, maxRoundRefusalCount = 5 * time.Millisecond, 512
+	minRetryDelay                         = 20 * time.Millisecond
+	progressInterval                      = 2 * time.Second
 )
 
 // batchItem is one request of the preload or of the final check.
@@ -36,7 +37,6 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var finishedCount atomic.Int64
-	retries := &retrier{driver: l.target.Setup}
 	stopProgress := startTicker(progressInterval, func() {
 		fmt.Fprintf(l.Progress, "%s: %d%% of %d\n", label, finishedCount.Load()*100/int64(max(count, 1)), count)
 	})
@@ -53,8 +53,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 					continue
 				}
 				slots <- struct{}{}
-				retries.waitForStarvedRequests()
-				retries.submitRequest(deadlines.getContext(l.getTime()), item.request, 0, func(response *onelogv1.Response) {
+				SubmitUntilAdmitted(deadlines.getContext(l.getTime()), l.target.Setup, item.request, func(response *onelogv1.Response) {
 					if operations := item.request.Operations; response.Outcome != request.Applied || len(response.Results) != len(operations) {
 						cancel(fmt.Errorf("key %s: %s with %d results: %s", operations[0].Key, response.Outcome, len(response.Results), response.Error.GetMessage()))
 					} else if item.visit != nil {
@@ -78,61 +77,48 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 
 // SubmitUntilAdmitted sends request again after each refusal for overload.
 func SubmitUntilAdmitted(ctx context.Context, driver Driver, request *onelogv1.Request, done func(*onelogv1.Response)) {
-	(&retrier{driver: driver}).submitRequest(ctx, request, 0, done)
-}
-
-// retrier sends refused requests again. A new request takes freed capacity at once
-// and a retry only after its delay, so new requests must yield to starved ones.
-type retrier struct {
-	driver Driver
-	// starvedCount counts the unfinished requests with at least starvedRefusalCount refusals.
-	starvedCount atomic.Int64
-}
-
-func (r *retrier) waitForStarvedRequests() {
-	for r.starvedCount.Load() > 0 {
-		time.Sleep(minRetryDelay)
-	}
-}
-
-func (r *retrier) submitRequest(ctx context.Context, request *onelogv1.Request, refusalCount int, done func(*onelogv1.Response)) {
-	if refusalCount == starvedRefusalCount {
-		r.starvedCount.Add(1)
-	}
-	r.driver.Submit(ctx, request, func(response *onelogv1.Response) {
+	driver.Submit(ctx, request, func(response *onelogv1.Response) {
 		if classifyResponse(response) == resultRefused && ctx.Err() == nil {
-			time.AfterFunc(drawRetryDelay(), func() { r.submitRequest(ctx, request, refusalCount+1, done) })
-			return
+			time.AfterFunc(drawRetryDelay(), func() { SubmitUntilAdmitted(ctx, driver, request, done) })
+		} else {
+			done(response)
 		}
-		if refusalCount >= starvedRefusalCount {
-			r.starvedCount.Add(-1)
-		}
-		done(response)
 	})
 }
 
-// retryBatch sends refused calls again from one goroutine. With a goroutine for
-// each, thousands would queue on the client's locks and delay the responses.
-type retryBatch struct {
+// retryQueue sends refused calls again, oldest first and from one goroutine. With a goroutine for
+// each, thousands would queue on the client's locks and delay the responses. Its rounds are
+// shorter than the queue that an overloaded shard admits, so that shard never runs out of requests.
+type retryQueue struct {
 	mutex sync.Mutex
-	calls []*call
+	calls fifo.Queue[*call]
+	// refusalCount counts the refusals since the round began.
+	refusalCount int
+	isScheduled  bool
 }
 
-func (b *retryBatch) addCall(c *call) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.calls = append(b.calls, c); len(b.calls) == 1 {
-		time.AfterFunc(drawRetryDelay(), b.submitCalls)
+func (q *retryQueue) addCall(c *call) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.calls.Push(c)
+	if q.refusalCount++; !q.isScheduled {
+		q.isScheduled = true
+		time.AfterFunc(retryRoundDelay, q.submitCalls)
 	}
 }
 
-func (b *retryBatch) submitCalls() {
-	b.mutex.Lock()
-	calls := b.calls
-	b.calls = nil
-	b.mutex.Unlock()
-	for _, c := range calls {
+func (q *retryQueue) submitCalls() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.refusalCount = 0
+	for count := q.calls.GetCount(); count > 0 && q.refusalCount < maxRoundRefusalCount; count-- {
+		c := q.calls.Pop()
+		q.mutex.Unlock()
 		c.retryRequest()
+		q.mutex.Lock()
+	}
+	if q.isScheduled = q.calls.GetCount() > 0; q.isScheduled {
+		time.AfterFunc(retryRoundDelay, q.submitCalls)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // compare-and-sets expects a wrong version. The store must decline them.
 const probeInterval = 1024
 
-// call determines one request, and holds what its check needs. Calls are
+// call determines one request, or the current step of a flow, and holds what its check needs. Calls are
 // reused, so a request allocates nothing.
 type call struct {
 	load *Load
@@ -39,6 +39,7 @@ type callState struct {
 	holdIndex uint32
 	// hold is the state of the hold when it was acquired.
 	hold hold
+	flow flow
 	// retryBuffer holds the request from its first retry on.
 	retryBuffer *requestBuffer
 }
@@ -51,12 +52,16 @@ func newCall(load *Load) *call {
 
 // reserveState registers the request in the model.
 func (c *call) reserveState() {
-	if c.kind == createToken || c.kind == readRecord || c.kind == scanRecords {
+	isProbe := c.stamp>>32%probeInterval == 0
+	switch c.kind {
+	case captureHold:
+		c.isProbe = isProbe
+		return
+	case createToken, readRecord, scanRecords:
 		return
 	}
 	s, a := c.load.model.lockAccount(c.rank)
 	defer s.Unlock()
-	isProbe := c.stamp>>32%probeInterval == 0
 	switch c.kind {
 	case replaceHold, readHold:
 		c.isProbe = isProbe && c.kind == replaceHold
@@ -65,6 +70,13 @@ func (c *call) reserveState() {
 		return
 	case authorizePayment:
 		c.delta = -getAmount(c.stamp)
+	case placeHold:
+		// The other half of the probes is left to captureHold.
+		if c.isProbe = isProbe && c.stamp>>63 == 0; !c.isProbe {
+			c.delta = -getAmount(c.stamp)
+		}
+	case voidHold, creditMerchant:
+		c.delta = getAmount(c.stamp)
 	case changeBalance:
 		if c.stamp>>63 == 0 {
 			c.delta = getAmount(c.stamp)
@@ -78,6 +90,9 @@ func (c *call) reserveState() {
 }
 
 func (p *plan) getTokenSize(stamp uint64) int {
+	if p.hasFlows && p.ValueSize == 0 {
+		return getMixedSize(stamp)
+	}
 	if p.weights[authorizePayment] > 0 && p.ValueSize == 0 {
 		return minResponseSize + int(stamp>>16%(maxResponseSize-minResponseSize+1))
 	}
@@ -110,18 +125,28 @@ func (c *call) finishRequest(response *onelogv1.Response) {
 		load.retries.addCall(c)
 		return
 	}
-	if err := c.settleAnswer(response, now); err != nil {
+	err := c.settleAnswer(response, now)
+	if err != nil {
 		buffer := new(requestBuffer)
 		buffer.buildRequest(c)
 		load.model.addViolation(buffer.getKey(), err)
 	}
-	load.recorder.addSample(sample{
+	finished := sample{
 		scheduled: c.scheduled,
 		finished:  now,
 		sendDelay: c.sent - c.scheduled,
 		shard:     c.shard,
 		isWrite:   c.kind.isWrite(),
 		result:    result,
-	}, response.Error)
-	c.generator.releaseCall(c)
+	}
+	hasNextStep := load.hasFlows && result == resultApplied && err == nil && c.advanceFlow(now)
+	if !hasNextStep {
+		finished.flowStart = c.flow.start
+	}
+	load.recorder.addSample(finished, response.Error)
+	if hasNextStep {
+		c.submitStep()
+	} else {
+		c.generator.releaseCall(c)
+	}
 }

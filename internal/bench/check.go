@@ -20,7 +20,7 @@ func (c *call) settleAnswer(response *onelogv1.Response, now time.Duration) erro
 	}
 	var err error
 	switch c.kind {
-	case changeBalance, readBalance:
+	case changeBalance, creditMerchant, readBalance:
 		err = c.settleBalance(outcome, response.Results)
 	case replaceHold, readHold:
 		err = c.settleHold(outcome, response.Results)
@@ -28,6 +28,10 @@ func (c *call) settleAnswer(response *onelogv1.Response, now time.Duration) erro
 		err = c.settleToken(outcome, response.Results, now)
 	case authorizePayment:
 		err = errors.Join(c.settleBalance(outcome, response.Results), c.settleToken(outcome, response.Results, now))
+	case placeHold, voidHold:
+		err = errors.Join(c.settleBalance(outcome, response.Results), c.settleFlowHold(outcome, response.Results, now))
+	case captureHold:
+		err = c.settleFlowHold(outcome, response.Results, now)
 	case readRecord, scanRecords:
 		if outcome == request.Applied {
 			err = c.checkRecords(response.Results)
@@ -48,7 +52,7 @@ func (c *call) checkOutcome(response *onelogv1.Response) error {
 	switch {
 	case c.isProbe:
 		expected = request.ConditionFailed
-	case c.kind == authorizePayment:
+	case c.kind == authorizePayment, c.kind == placeHold, c.kind == voidHold:
 		resultCount = 2
 	case c.kind == scanRecords:
 		resultCount = c.load.RecordCount
@@ -160,7 +164,7 @@ func (c *call) settleToken(outcome onelogv1.Outcome, results []*onelogv1.Result,
 	}
 	s, _ := c.load.model.lockAccount(c.rank)
 	defer s.Unlock()
-	s.sampleToken(token{stamp: c.stamp, version: version, sent: c.scheduled, acknowledged: now, balance: results[0].Counter, rank: c.rank})
+	s.sampleToken(token{stamp: c.stamp, version: version, sent: c.scheduled, acknowledged: now, authorization: authorization{results[0].Counter, version}, rank: c.rank})
 	return nil
 }
 

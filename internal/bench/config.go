@@ -35,6 +35,8 @@ type Target struct {
 	Drivers []Driver
 	// Setup carries the preload and the final check.
 	Setup Driver
+	// WaitUntilReady, if set, follows the preload.
+	WaitUntilReady func(context.Context) error
 	// ShardCount maps keys to shards for the per-shard figures.
 	ShardCount uint32
 	// Monitor, if set, measures the server processes.
@@ -57,7 +59,7 @@ type Config struct {
 	// Each account is preloaded with RecordCount records of RecordSize bytes.
 	RecordCount, RecordSize int
 	TokenTTL                time.Duration
-	// Timeout bounds each request with its retries.
+	// Timeout bounds each request or flow with its retries.
 	Timeout time.Duration
 	// MaxInFlight is the concurrency at saturation. At a fixed rate, arrivals
 	// beyond it are dropped and count as errors.
@@ -69,6 +71,8 @@ type Config struct {
 	SubsetShards []uint32
 	// Progress receives a line of text every few seconds.
 	Progress io.Writer
+
+	driverCount int
 }
 
 // The defaults of Config.
@@ -90,7 +94,9 @@ const (
 	// minValueSize holds the stamp from which a value is regenerated.
 	minValueSize = 8
 	// generatorRate is the request rate that one generator sustains with slack.
-	generatorRate = 80_000
+	// With manyDriverCount drivers each request wakes a sender and misses the CPU cache.
+	generatorRate, manyDriverGeneratorRate = 80_000, 20_000
+	manyDriverCount                        = 100
 	// The bounds of the default SendInterval.
 	minSendInterval, maxSendInterval = 100 * time.Microsecond, time.Millisecond
 	// sendIntervalPerSlot leaves about 3% of the in-flight limit unused at 2 million requests per second.
@@ -109,8 +115,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.RecordCount, "records", 0, "further records to preload per account; 0 means none, but 20 for scan")
 	flags.IntVar(&c.RecordSize, "record-size", defaultTokenSize, "bytes per preloaded record")
 	flags.DurationVar(&c.TokenTTL, "token-ttl", DefaultTokenTTL, "lifetime of tokens and stored responses")
-	flags.DurationVar(&c.Timeout, "timeout", DefaultTimeout, "timeout of one request with its retries")
-	flags.IntVar(&c.MaxInFlight, "max-in-flight", 0, fmt.Sprintf("unanswered requests; 0 means %d at saturation, else %d, and fewer for large values", saturationInFlight, openLoopInFlight))
+	flags.DurationVar(&c.Timeout, "timeout", DefaultTimeout, "timeout of one request or flow with its retries")
+	flags.IntVar(&c.MaxInFlight, "max-in-flight", 0, fmt.Sprintf("unanswered requests or flows; 0 means %d at saturation, else %d, and fewer for large values", saturationInFlight, openLoopInFlight))
 	flags.IntVar(&c.GeneratorCount, "generators", 0, "goroutines that send requests; 0 chooses by the rate")
 	flags.DurationVar(&c.SendInterval, "send-interval", 0, "shortest sleep of a generator, which counts as latency; 0 means 100µs to 1ms, by the load")
 }
@@ -158,7 +164,11 @@ func newPlan(c Config) (plan, error) {
 		c.Progress = io.Discard
 	}
 	p := plan{c, w}
-	inFlight, generatorCount := openLoopInFlight, int(math.Ceil(w.getRequestRate(c.Rate)/generatorRate))
+	sustainedRate := float64(generatorRate)
+	if c.driverCount >= manyDriverCount {
+		sustainedRate = manyDriverGeneratorRate
+	}
+	inFlight, generatorCount := openLoopInFlight, int(math.Ceil(w.getArrivalRate(c.Rate)/sustainedRate))
 	if c.Rate == 0 {
 		inFlight, generatorCount = saturationInFlight, 16
 	}

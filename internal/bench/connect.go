@@ -3,18 +3,18 @@ package bench
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/discovery"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -26,7 +26,6 @@ const (
 	// is the effective bound.
 	maxOutstandingBytes = 1 << 30
 	maxClientCount      = 100_000
-	connectTimeout      = 10 * time.Second
 	connectConcurrency  = 32
 	// blockingWorkerCount is the concurrency of the unary and HTTP interfaces.
 	blockingWorkerCount = 1024
@@ -77,11 +76,23 @@ func Connect(ctx context.Context, options ConnectOptions) (*Connection, error) {
 }
 
 func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions) (err error) {
-	clients, err := c.connectClients(ctx, options)
-	if err != nil {
+	finder := discovery.Finder{Dial: c.dialer.Dial, ClusterName: options.Client.ClusterName, ClusterID: options.Client.ClusterID}
+	budget := descriptorBudget{clientCount: options.ClientCount, limit: getDescriptorLimit(), fetchRouting: func(ctx context.Context) (*onelogv1.Routing, error) {
+		return finder.FindCluster(ctx, options.Client.Endpoints)
+	}}
+	if c.Routing, err = budget.waitForRouting(ctx); err != nil {
 		return err
 	}
-	if c.Routing, err = c.fetchRouting(ctx, options.Client.Endpoints); err != nil {
+	c.WaitUntilReady = func(ctx context.Context) error {
+		routing, err := budget.waitForRouting(ctx)
+		if err == nil && options.ClientCount > 1 {
+			connectLeaders(ctx, c.Drivers, routing)
+		}
+		return err
+	}
+	options.Client.ClusterID = c.Routing.ClusterId
+	clients, err := c.connectClients(ctx, options)
+	if err != nil {
 		return err
 	}
 	c.Setup, c.ShardCount = clients[0], uint32(len(c.Routing.Shards))
@@ -123,6 +134,31 @@ func (c *Connection) connectClients(ctx context.Context, options ConnectOptions)
 	return drivers, err
 }
 
+// connectLeaders sends one read from each driver to each leader. Thousands of clients in one process
+// would otherwise spend the first seconds of the load on their connections. The load reports any failure.
+func connectLeaders(ctx context.Context, drivers []Driver, routing *onelogv1.Routing) {
+	const keysPerShard = 8
+	reads := map[uint32]*onelogv1.Request{}
+	for index := range keysPerShard * len(routing.Shards) {
+		key := fmt.Appendf(nil, "%s%d}/connect", KeyPrefix, index)
+		if nodeIDs := routing.Shards[keyspace.GetShard(keyspace.GetSlot(key), uint32(len(routing.Shards)))-1].NodeIds; len(nodeIDs) > 0 {
+			reads[nodeIDs[0]] = newReadRequest(key)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	slots := make(chan struct{}, 4*connectConcurrency)
+	for _, read := range reads {
+		for _, driver := range drivers {
+			slots <- struct{}{}
+			driver.Submit(ctx, read, func(*onelogv1.Response) { <-slots })
+		}
+	}
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+}
+
 func (c *Connection) dialKV(address string) (onelogv1.KVClient, error) {
 	connection, err := c.dialer.Dial(address)
 	if err != nil {
@@ -130,24 +166,6 @@ func (c *Connection) dialKV(address string) (onelogv1.KVClient, error) {
 	}
 	c.closers = append(c.closers, func() { connection.Close() })
 	return onelogv1.NewKVClient(connection), nil
-}
-
-func (c *Connection) fetchRouting(ctx context.Context, endpoints []string) (*onelogv1.Routing, error) {
-	var errs []error
-	for _, endpoint := range endpoints {
-		node, err := c.dialKV(endpoint)
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-		routing, err := node.GetRouting(ctx, &onelogv1.GetRoutingRequest{})
-		cancel()
-		if err == nil {
-			return routing, nil
-		}
-		errs = append(errs, fmt.Errorf("get routing from %s: %w", endpoint, err))
-	}
-	return nil, errors.Join(errs...)
 }
 
 func (c *Connection) connectUnary() (Execute, error) {

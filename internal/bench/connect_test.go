@@ -9,7 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -17,6 +17,11 @@ func TestMain(m *testing.M) { devtest.RunMain(m) }
 func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, TLS: true})
+	application, err := client.New(t.Context(), client.Config{Endpoints: cluster.GetEndpoints(), TLS: cluster.GetDialer().TLS})
+	require.NoError(t, err)
+	defer application.Close()
+	_, err = application.Put(t.Context(), "{acct:7}/balance", []byte("75"))
+	require.NoError(t, err)
 	for _, name := range Interfaces {
 		t.Run(name, func(t *testing.T) {
 			options := ConnectOptions{Client: client.Config{Endpoints: cluster.GetEndpoints(), TLS: cluster.GetDialer().TLS}, Interface: name, ClientCount: 1}
@@ -29,7 +34,7 @@ func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
 			if runtime.GOOS == "linux" {
 				require.NoError(t, connection.MonitorNodes(cluster.GetFilePath()))
 			}
-			for _, workload := range []string{"payments", "authorize", "scan", "large-value"} {
+			for _, workload := range []string{"payments", "authorize", "services", "scan", "large-value"} {
 				report, err := Run(t.Context(), Config{Workload: workload, KeyCount: 50, MaxInFlight: 16, Duration: 500 * time.Millisecond}, connection.Target)
 				require.NoError(t, err, workload)
 				require.NoError(t, report.CheckVerified(), workload)
@@ -41,4 +46,8 @@ func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
 			}
 		})
 	}
+	page, err := application.ScanPage(t.Context(), "{acct:7}/", "", 0)
+	require.NoError(t, err)
+	require.Len(t, page.Records, 1)
+	require.Equal(t, "75", string(page.Records[0].Value))
 }

@@ -8,6 +8,10 @@ import (
 	"strconv"
 )
 
+// KeyPrefix starts every key of a load, followed by the account's number and "}/".
+// It keeps the load away from an application's records.
+const KeyPrefix = "{bench:"
+
 const (
 	// initialBalance outlasts any run, so only deliberate overdrafts are declined.
 	initialBalance = 1_000_000_000_000
@@ -29,7 +33,7 @@ func (d *dataset) getAccountNumber(rank uint32) uint64 {
 }
 
 func (d *dataset) appendPrefix(key []byte, rank uint32, suffix string) []byte {
-	key = strconv.AppendUint(append(key, "{acct:"...), d.getAccountNumber(rank), 10)
+	key = strconv.AppendUint(append(key, KeyPrefix...), d.getAccountNumber(rank), 10)
 	return append(append(key, "}/"...), suffix...)
 }
 

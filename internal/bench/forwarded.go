@@ -11,7 +11,7 @@ import (
 // shards to that node, as a load balancer would.
 func (c *Connection) connectForwarders() {
 	for _, node := range c.Routing.Nodes {
-		forwarder := router.New(router.Config{Dial: c.dialer.Dial, MaxOutstandingBytes: maxOutstandingBytes, AllowsForwarding: true}, &onelogv1.Routing{
+		forwarder := router.New(router.Config{Dialer: c.dialer, MaxOutstandingBytes: maxOutstandingBytes, AllowsForwarding: true}, &onelogv1.Routing{
 			ClusterId:     c.Routing.ClusterId,
 			Version:       c.Routing.Version,
 			ClusterTimeMs: c.Routing.ClusterTimeMs,

@@ -104,7 +104,7 @@ func (g *generator) saturateStore() {
 // The schedule never waits for answers, so a slow store cannot hide its delay.
 func (g *generator) followSchedule(rate float64) {
 	load := g.load
-	meanGap := float64(time.Second) * float64(load.GeneratorCount) / load.getRequestRate(rate)
+	meanGap := float64(time.Second) * float64(load.GeneratorCount) / load.getArrivalRate(rate)
 	// next is a float, because rounding each gap to nanoseconds would bias the rate.
 	next := float64(load.getTime()) + g.random.ExpFloat64()*meanGap
 	for {
@@ -114,7 +114,7 @@ func (g *generator) followSchedule(rate float64) {
 			if kind := g.drawKind(); g.inFlight.Load() < g.maxInFlight {
 				g.sendRequest(kind, time.Duration(next), now)
 			} else {
-				load.recorder.addDropped(time.Duration(next), 1)
+				g.dropArrivals(droppedAtLimit, next, next, 1)
 			}
 			next += g.random.ExpFloat64() * meanGap
 		}
@@ -123,7 +123,7 @@ func (g *generator) followSchedule(rate float64) {
 		case next >= limit && isFinished:
 			return
 		case isFinished && float64(now)-next > float64(maxCatchUp):
-			load.recorder.addDropped(time.Duration(next), uint64(math.Ceil((limit-next)/meanGap)))
+			g.dropArrivals(droppedLate, next, limit, uint64(math.Ceil((limit-next)/meanGap)))
 			return
 		case next >= limit:
 			wait := time.Duration(min(next, float64(now+maxSleep)))
@@ -132,21 +132,33 @@ func (g *generator) followSchedule(rate float64) {
 	}
 }
 
+func (g *generator) dropArrivals(kind string, start, end float64, count uint64) {
+	writes, reads := g.load.sumWeights()
+	g.load.recorder.addDropped(&droppedArrivals{
+		kind: kind, start: time.Duration(start), end: time.Duration(end), count: count,
+		writeShare: float64(writes) / float64(writes+reads), timeout: g.load.Timeout,
+	})
+}
+
 func (g *generator) drawKind() callKind { return g.kinds[g.random.IntN(len(g.kinds))] }
 
-func (g *generator) sendRequest(kind callKind, scheduled, now time.Duration) {
-	load := g.load
-	var rank uint32
-	if load.uniform {
-		rank = g.random.Uint32N(uint32(load.KeyCount))
-	} else {
-		rank = g.ranks.drawRank(g.random)
+func (g *generator) drawRank() uint32 {
+	if g.load.uniform {
+		return g.random.Uint32N(uint32(g.load.KeyCount))
 	}
+	return g.ranks.drawRank(g.random)
+}
+
+func (g *generator) sendRequest(kind callKind, scheduled, now time.Duration) {
+	load, rank := g.load, g.drawRank()
 	g.stampSource++
 	c := g.acquireCall()
 	c.callState = callState{
 		generator: g, ctx: g.deadlines.getContext(now), driver: load.target.Drivers[g.driverIndex],
 		kind: kind, rank: rank, stamp: mixBits(g.stampSource), scheduled: scheduled, sent: now,
+	}
+	if load.hasFlows {
+		c.flow = flow{merchantRank: g.drawRank(), start: scheduled}
 	}
 	c.reserveState()
 	if g.driverIndex++; g.driverIndex == len(load.target.Drivers) {

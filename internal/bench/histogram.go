@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -21,6 +22,13 @@ type Latency struct {
 	Max  float64 `json:"max"`
 }
 
+func (l Latency) formatLatency() string {
+	if l == (Latency{}) {
+		return "no latency samples"
+	}
+	return fmt.Sprintf("p50 %.2f ms  p99 %.2f ms  p99.9 %.2f ms  max %.2f ms", l.P50, l.P99, l.P999, l.Max)
+}
+
 // latencyHistogram allocates at its first sample. The zero value is usable.
 type latencyHistogram struct {
 	histogram *hdrhistogram.Histogram
@@ -29,7 +37,12 @@ type latencyHistogram struct {
 	frozen *Latency
 }
 
-func (h *latencyHistogram) addLatency(latency time.Duration) {
+func (h *latencyHistogram) addLatency(latency time.Duration) { h.addLatencies(latency, 1) }
+
+func (h *latencyHistogram) addLatencies(latency time.Duration, count uint64) {
+	if count == 0 {
+		return
+	}
 	h.maximum = max(h.maximum, latency)
 	if h.frozen != nil {
 		return
@@ -37,7 +50,7 @@ func (h *latencyHistogram) addLatency(latency time.Duration) {
 	if h.histogram == nil {
 		h.histogram = hdrhistogram.New(1, maxLatency.Microseconds(), significantDigits)
 	}
-	_ = h.histogram.RecordValue(min(latency, maxLatency).Microseconds()) // the value is in range
+	_ = h.histogram.RecordValues(min(latency, maxLatency).Microseconds(), int64(count)) // the value is in range
 }
 
 func (h *latencyHistogram) freezeSummary() {

@@ -73,28 +73,44 @@ func encodeHTTP(message *onelogv1.Request, header http.Header) (method, path str
 	key := url.PathEscape(string(first.Key))
 	switch {
 	case len(message.Operations) > 1:
-		increment, put := &jsonv1.Parameters{Delta: &first.Delta, Min: first.Min}, message.Operations[1]
-		increment.KeyEncoding = &jsonv1.Parameters_Key{Key: string(first.Key)}
-		body, _ = protojson.Marshal(&jsonv1.Transaction{Operations: []*jsonv1.Operation{ // the keys are valid UTF-8
-			{Type: &jsonv1.Operation_Increment{Increment: increment}},
-			{Type: &jsonv1.Operation_Put{Put: &jsonv1.Parameters{
-				KeyEncoding: &jsonv1.Parameters_Key{Key: string(put.Key)}, ValueEncoding: &jsonv1.Parameters_ValueBase64{ValueBase64: put.Value},
-				IfAbsent: true, Ttl: new(fmt.Sprintf("%dms", put.TtlMs)),
-			}}},
-		}})
+		transaction := new(jsonv1.Transaction)
+		for _, operation := range message.Operations {
+			transaction.Operations = append(transaction.Operations, encodeOperation(operation))
+		}
+		body, _ = protojson.Marshal(transaction) // the keys are valid UTF-8
 		return http.MethodPost, "/v1/txn", body
 	case first.Type == request.Get:
 		return http.MethodGet, "/v1/kv/" + key, nil
 	case first.Type == request.Increment:
 		body, _ = protojson.Marshal(&jsonv1.Parameters{Delta: &first.Delta, Min: first.Min})
 		return http.MethodPost, "/v1/increment/" + key, body
-	case first.Condition == onelogv1.Condition_CONDITION_VERSION:
+	case first.ExpectedVersion != 0:
 		header.Set("If-Match", fmt.Sprintf(`"%d"`, first.ExpectedVersion))
-		return http.MethodPut, "/v1/kv/" + key, first.Value
 	default:
 		header.Set("If-None-Match", "*")
-		return http.MethodPut, fmt.Sprintf("/v1/kv/%s?ttl=%dms", key, first.TtlMs), first.Value
 	}
+	if first.TtlMs == 0 {
+		return http.MethodPut, "/v1/kv/" + key, first.Value
+	}
+	return http.MethodPut, fmt.Sprintf("/v1/kv/%s?ttl=%dms", key, first.TtlMs), first.Value
+}
+
+// encodeOperation covers an increment, a delete of a version and a put-if-absent.
+func encodeOperation(operation *onelogv1.Operation) *jsonv1.Operation {
+	parameters := &jsonv1.Parameters{KeyEncoding: &jsonv1.Parameters_Key{Key: string(operation.Key)}}
+	switch operation.Type {
+	case request.Increment:
+		parameters.Delta, parameters.Min = &operation.Delta, operation.Min
+		return &jsonv1.Operation{Type: &jsonv1.Operation_Increment{Increment: parameters}}
+	case request.Delete:
+		parameters.Expected = &jsonv1.Parameters_IfVersion{IfVersion: operation.ExpectedVersion}
+		return &jsonv1.Operation{Type: &jsonv1.Operation_Delete{Delete: parameters}}
+	}
+	parameters.ValueEncoding, parameters.IfAbsent = &jsonv1.Parameters_ValueBase64{ValueBase64: operation.Value}, true
+	if operation.TtlMs != 0 {
+		parameters.Ttl = new(fmt.Sprintf("%dms", operation.TtlMs))
+	}
+	return &jsonv1.Operation{Type: &jsonv1.Operation_Put{Put: parameters}}
 }
 
 func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []byte) (*onelogv1.Response, error) {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
 )
 
@@ -17,7 +18,7 @@ import (
 // Its methods must not be called concurrently.
 type Load struct {
 	plan
-	retries  retryBatch
+	retries  retryQueue
 	target   Target
 	dataset  dataset
 	model    model
@@ -44,6 +45,7 @@ func Run(ctx context.Context, config Config, target Target) (*Report, error) {
 		return nil, err
 	}
 	defer load.Close()
+	load.recorder.hasWarmup = true
 	if err := load.Start(ctx, "warm-up"); err != nil {
 		return nil, err
 	}
@@ -66,6 +68,7 @@ var reserveBallast = sync.OnceValue(func() []byte { return make([]byte, 512<<20)
 
 // Prepare preloads the accounts. The caller must call Close.
 func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
+	config.driverCount = len(target.Drivers)
 	p, err := newPlan(config)
 	if err != nil {
 		return nil, err
@@ -86,7 +89,11 @@ func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
 	if err := l.preloadAccounts(ctx); err != nil {
 		return nil, err
 	}
-	l.preloadDuration = l.getTime()
+	if l.preloadDuration = l.getTime(); target.WaitUntilReady != nil {
+		if err := target.WaitUntilReady(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return l, nil
 }
 
@@ -103,7 +110,7 @@ func (l *Load) Start(ctx context.Context, phaseName string) error {
 			}
 		}))
 	if l.target.Monitor != nil {
-		l.stopTickers = append(l.stopTickers, startTicker(monitorInterval, l.target.Monitor.readProcesses))
+		l.stopTickers = append(l.stopTickers, startTicker(monitorInterval, func() { l.target.Monitor.readProcesses() }))
 	}
 	for index := range l.GeneratorCount {
 		g, err := newGenerator(ctx, l, index)
@@ -126,6 +133,11 @@ func (l *Load) measureUsage(ctx context.Context) usage {
 		measured.servers = l.target.Monitor.takeSample(ctx)
 	}
 	measured.clientCPU = getOwnCPUTime()
+	for _, driver := range l.target.Drivers {
+		if c, ok := driver.(*client.Client); ok {
+			measured.clients.addStats(c.GetStats())
+		}
+	}
 	return measured
 }
 

@@ -88,7 +88,7 @@ func TestLoad_VerifiesRepeatedRunsWithoutSecondPreload(t *testing.T) {
 	store, config := newMemoryStore(t), Config{KeyCount: 50, Seed: 1}
 	require.NoError(t, runRequests(t, store, config, 3000, nil).CheckVerified())
 	// A user replaces one balance between the runs.
-	store.records["{acct:7}/balance"] = storedRecord{value: []byte("text"), version: store.lastVersion}
+	store.records[KeyPrefix+"7}/balance"] = storedRecord{value: []byte("text"), version: store.lastVersion}
 	versionBefore := store.lastVersion
 	_, err := Prepare(t.Context(), config, store.getTarget())
 	require.NoError(t, err)
@@ -222,9 +222,15 @@ func TestLoad_ChecksExpiryOfTokens(t *testing.T) {
 }
 
 func TestLoad_AccountsForUnknownAndRefusedRequests(t *testing.T) {
+	for _, workload := range []string{"payments", "services"} {
+		t.Run(workload, func(t *testing.T) { checkErrorAccounting(t, workload) })
+	}
+}
+
+func checkErrorAccounting(t *testing.T, workload string) {
 	var index int
 	var unknownCount, notAppliedCount uint64
-	report := runRequests(t, newMemoryStore(t), Config{KeyCount: 100}, 20000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+	report := runRequests(t, newMemoryStore(t), Config{Workload: workload, KeyCount: 100}, 20000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
 		switch index++; index % 50 {
 		case 0:
 			s.executeRequest(r)

@@ -68,13 +68,12 @@ type hold struct {
 	nextFree     uint32
 }
 
-// token is a sampled, acknowledged put with a TTL.
+// token is a sampled, acknowledged put with a TTL. With version 0 it is a deleted hold.
 type token struct {
 	stamp, version     uint64
 	sent, acknowledged time.Duration
-	// balance is the answer to an authorization.
-	balance int64
-	rank    uint32
+	authorization      authorization
+	rank               uint32
 }
 
 // stripe guards the accounts whose rank modulo stripeCount is its index.

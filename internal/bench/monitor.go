@@ -47,6 +47,7 @@ type ServerFigures struct {
 
 // usage is cumulative.
 type usage struct {
+	clients   ClientFigures
 	clientCPU time.Duration
 	servers   *serverUsage
 }
@@ -92,7 +93,8 @@ func NewMonitor(dataDirectory string, listServers func() []Server) (*Monitor, er
 	}, nil
 }
 
-func (m *Monitor) readProcesses() {
+// readProcesses reports false if this process had no descriptor to read one with.
+func (m *Monitor) readProcesses() (isComplete bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var total uint64
@@ -103,7 +105,9 @@ func (m *Monitor) readProcesses() {
 		}
 		status, statusErr := process.Stat()
 		io, ioErr := process.IO()
-		if statusErr != nil || ioErr != nil {
+		if err := errors.Join(statusErr, ioErr); errors.Is(err, unix.EMFILE) {
+			return false
+		} else if err != nil {
 			continue
 		}
 		m.usages[server.PID] = processUsage{
@@ -116,6 +120,7 @@ func (m *Monitor) readProcesses() {
 		m.peakProcess = max(m.peakProcess, resident)
 	}
 	m.peakTotal = max(m.peakTotal, total)
+	return true
 }
 
 // readCounters keeps the previous reading of a server that does not answer.
@@ -138,10 +143,13 @@ func (m *Monitor) readCounters(ctx context.Context) {
 	group.Wait()
 }
 
+// takeSample returns nil rather than a stale CPU time.
 func (m *Monitor) takeSample(ctx context.Context) *serverUsage {
 	// The counters can be slow, and the CPU time must be close to the phase boundary.
 	m.readCounters(ctx)
-	m.readProcesses()
+	if !m.readProcesses() {
+		return nil
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	total := &serverUsage{counters: map[string]uint64{}, peakTotal: m.peakTotal, peakProcess: m.peakProcess}
@@ -166,7 +174,7 @@ func (m *Monitor) takeSample(ctx context.Context) *serverUsage {
 }
 
 func summarizeServers(start, end *serverUsage, load *interval) *ServerFigures {
-	if start == nil {
+	if start == nil || end == nil {
 		return nil
 	}
 	cpuSeconds, writeCount := end.cpuSeconds-start.cpuSeconds, float64(load.writeCount)

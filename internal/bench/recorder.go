@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -45,12 +47,59 @@ func classifyResponse(response *onelogv1.Response) callResult {
 	}
 }
 
+// The kinds of errors that no response causes.
+const (
+	droppedAtLimit = "dropped/in_flight_limit"
+	droppedLate    = "dropped/generator_late"
+)
+
+// errorKind classifies the error of a response.
+type errorKind struct {
+	code   onelogv1.ErrorCode
+	reason onelogv1.RefusalReason
+}
+
+func (k errorKind) formatKind() string {
+	if reason := request.FormatReason(k.reason); reason != "" {
+		return request.FormatCode(k.code) + "/" + reason
+	}
+	return request.FormatCode(k.code)
+}
+
 // sample is one finished request.
 type sample struct {
 	scheduled, finished, sendDelay time.Duration
-	shard                          uint32
-	isWrite                        bool
-	result                         callResult
+	// flowStart is 0 unless the request ends a flow.
+	flowStart time.Duration
+	shard     uint32
+	isWrite   bool
+	result    callResult
+	errorKind errorKind
+}
+
+func (s *sample) isError() bool { return s.result >= resultRefused }
+
+// droppedArrivals were scheduled evenly over [start, end], and never sent.
+type droppedArrivals struct {
+	kind       string
+	start, end time.Duration
+	count      uint64
+	// writeShare of them are writes.
+	writeShare float64
+	// timeout stands for their latency, so that no percentile gains from a drop.
+	timeout time.Duration
+}
+
+// countBefore returns the number of arrivals that were scheduled before limit.
+func (d *droppedArrivals) countBefore(limit time.Duration) uint64 {
+	switch {
+	case limit <= d.start:
+		return 0
+	case limit >= d.end:
+		return d.count
+	default:
+		return uint64(math.Ceil(float64(d.count) * float64(limit-d.start) / float64(d.end-d.start)))
+	}
 }
 
 // interval accumulates a phase or one second. Throughput counts a request when it
@@ -93,6 +142,17 @@ func (i *interval) addScheduled(s *sample, inSubset bool) {
 	}
 }
 
+// addDropped returns the number of arrivals that belong to the interval. The current phase has no end.
+func (i *interval) addDropped(d *droppedArrivals) uint64 {
+	count := d.countBefore(cmp.Or(i.end, math.MaxInt64)) - d.countBefore(i.start)
+	// Rounding the totals keeps the share exact when arrivals come one at a time.
+	writeCount := uint64(float64(i.droppedCount+count)*d.writeShare) - uint64(float64(i.droppedCount)*d.writeShare)
+	i.droppedCount += count
+	i.writes.addLatencies(d.timeout, writeCount)
+	i.reads.addLatencies(d.timeout, count-writeCount)
+	return count
+}
+
 func (i *interval) getErrorCount() uint64 {
 	return i.droppedCount + i.resultCounts[resultRefused] + i.resultCounts[resultNotApplied] + i.resultCounts[resultUnknown]
 }
@@ -102,9 +162,11 @@ type phase struct {
 	interval
 	name string
 	// lastWrites is the time of each shard's latest acknowledged write in the phase.
-	lastWrites []time.Duration
-	longestGap WriteGap
-	sendDelays latencyHistogram
+	lastWrites        []time.Duration
+	longestGap        WriteGap
+	sendDelays, flows latencyHistogram
+	errorCounts       map[errorKind]uint64
+	droppedCounts     map[string]uint64
 	// usage is the cumulative resource usage at the start.
 	usage usage
 }
@@ -137,6 +199,8 @@ type recorder struct {
 	phases []*phase
 	// seconds[i] starts i seconds after the first phase.
 	seconds []*interval
+	// hasWarmup is set if the first phase is not reported: see findOwner.
+	hasWarmup bool
 	// frozenCount seconds have dropped their histograms.
 	frozenCount int
 }
@@ -160,6 +224,7 @@ func (r *recorder) setSubset(shards []uint32) error {
 }
 
 func (r *recorder) addSample(s sample, failure *onelogv1.Error) {
+	s.errorKind = errorKind{failure.GetCode(), failure.GetReason()}
 	buffer := &r.buffers[s.shard%bufferCount]
 	buffer.Lock()
 	buffer.samples = append(buffer.samples, s)
@@ -177,12 +242,18 @@ func (r *recorder) collectErrorExamples() map[string]string {
 	return examples
 }
 
-// addDropped counts arrivals that were never sent.
-func (r *recorder) addDropped(scheduled time.Duration, count uint64) {
+// addDropped counts each arrival in the phase and the second of its schedule.
+func (r *recorder) addDropped(d *droppedArrivals) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.findPhase(scheduled).droppedCount += count
-	r.findSecond(scheduled).droppedCount += count
+	for _, p := range r.phases {
+		if count := p.addDropped(d); count > 0 {
+			p.droppedCounts[d.kind] += count
+		}
+	}
+	for second := r.findSecond(d.start); second.start <= d.end; second = r.findSecond(second.end) {
+		second.addDropped(d)
+	}
 }
 
 // beginPhase ends the current phase at the time that getTime returns.
@@ -195,6 +266,7 @@ func (r *recorder) beginPhase(name string, getTime func() time.Duration, usage u
 	}
 	r.phases = append(r.phases, &phase{
 		interval: interval{start: now}, name: name, lastWrites: make([]time.Duration, len(r.inSubset)), usage: usage,
+		errorCounts: map[errorKind]uint64{}, droppedCounts: map[string]uint64{},
 	})
 }
 
@@ -204,6 +276,18 @@ func (r *recorder) findPhase(at time.Duration) *phase {
 		index--
 	}
 	return r.phases[index]
+}
+
+// findOwner returns the phase in which a request was scheduled. A request of the warm-up belongs
+// to the next phase if it fails in or after that phase, or outlasts it.
+func (r *recorder) findOwner(s *sample) *phase {
+	owner := r.findPhase(s.scheduled)
+	if r.hasWarmup && owner == r.phases[0] {
+		if finishedIn := r.findPhase(s.finished); finishedIn != owner && (s.isError() || finishedIn != r.phases[1]) {
+			return r.phases[1]
+		}
+	}
+	return owner
 }
 
 func (r *recorder) findSecond(at time.Duration) *interval {
@@ -243,9 +327,15 @@ func (r *recorder) collectBuffer(buffer *sampleBuffer) {
 			r.findPhase(s.finished).retriedCount++
 			continue
 		}
-		scheduledIn := r.findPhase(s.scheduled)
-		scheduledIn.addScheduled(s, r.inSubset[s.shard])
-		scheduledIn.sendDelays.addLatency(s.sendDelay)
+		owner := r.findOwner(s)
+		owner.addScheduled(s, r.inSubset[s.shard])
+		owner.sendDelays.addLatency(s.sendDelay)
+		if s.isError() {
+			owner.errorCounts[s.errorKind]++
+		}
+		if s.flowStart != 0 && s.result != resultRefused {
+			r.findPhase(s.flowStart).flows.addLatency(s.finished - s.flowStart)
+		}
 		r.findSecond(s.scheduled).addScheduled(s, r.inSubset[s.shard])
 		r.findSecond(s.finished).addFinished(s)
 		finishedIn := r.findPhase(s.finished)
@@ -269,7 +359,14 @@ func (r *recorder) formatProgress(now time.Duration) (string, bool) {
 		errorCount += p.getErrorCount()
 	}
 	second := r.findSecond(at)
-	writes := second.writes.getSummary()
-	return fmt.Sprintf("%-8s %4.0fs  %8d writes/s  %8d reads/s  write p50 %.2f ms  p99 %.2f ms  max %.1f ms  errors %d",
-		r.findPhase(at).name, (second.end - r.phases[0].start).Seconds(), second.writeCount, second.readCount, writes.P50, writes.P99, writes.Max, errorCount), true
+	name, latency := "write", second.writes.getSummary()
+	if latency == (Latency{}) {
+		name, latency = "read", second.reads.getSummary()
+	}
+	summary := "no request of this second has finished"
+	if latency != (Latency{}) {
+		summary = name + " " + latency.formatLatency()
+	}
+	return fmt.Sprintf("%-8s %4.0fs  %8d writes/s  %8d reads/s  %s  errors %d",
+		r.findPhase(at).name, (second.end - r.phases[0].start).Seconds(), second.writeCount, second.readCount, summary, errorCount), true
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/dorellpay/onelog/client"
 )
 
 // Report is the result of a load. Scripts compare its JSON across releases, so
@@ -48,19 +50,22 @@ type Phase struct {
 // Figures are the measurements of one phase.
 type Figures struct {
 	DurationSeconds float64 `json:"duration_seconds"`
-	// Server is present if the target has a Monitor.
+	// Server is present if the target has a Monitor, which could read the servers.
 	Server *ServerFigures `json:"server,omitempty"`
 	// ClientCPUPerRequest is that of the whole process: generator and drivers.
-	ClientCPUPerRequest float64 `json:"client_cpu_us_per_request"`
+	ClientCPUPerRequest float64       `json:"client_cpu_us_per_request"`
+	Clients             ClientFigures `json:"clients,omitzero"`
 
 	// WritesPerSecond counts applied writes, without failed conditions.
 	WritesPerSecond float64 `json:"writes_per_second"`
 	ReadsPerSecond  float64 `json:"reads_per_second"`
-	// The latencies include timeouts. Refusals have their own.
+	// The latencies include timeouts, and each dropped arrival as one. Refusals have their own.
 	WriteLatency       Latency `json:"write_latency_ms"`
 	ReadLatency        Latency `json:"read_latency_ms"`
 	SubsetWriteLatency Latency `json:"subset_write_latency_ms,omitzero"`
 	RefusalLatency     Latency `json:"refusal_latency_ms,omitzero"`
+	// FlowLatency lasts from the scheduled time of a flow to the answer to its last step.
+	FlowLatency Latency `json:"flow_latency_ms,omitzero"`
 	// SendDelay is the part of every latency that passed before the driver had the
 	// request. If it is high, the generator lacks CPU.
 	SendDelay Latency `json:"send_delay_ms"`
@@ -75,6 +80,8 @@ type Figures struct {
 	// ErrorCount counts every request without a definite answer, including the
 	// following three kinds.
 	ErrorCount uint64 `json:"error_count"`
+	// ErrorCounts divides ErrorCount by kind: an error code, with its reason if it has one.
+	ErrorCounts map[string]uint64 `json:"error_counts,omitempty"`
 	// RefusedCount counts requests that ended as not applied because of overload.
 	RefusedCount uint64 `json:"refused_count"`
 	UnknownCount uint64 `json:"unknown_count"`
@@ -84,6 +91,30 @@ type Figures struct {
 	// RetriedRefusalCount counts refusals at saturation, where the generator sends
 	// the request again. They are not errors.
 	RetriedRefusalCount uint64 `json:"retried_refusal_count"`
+}
+
+// ClientFigures sums the client.Stats of all Go clients.
+type ClientFigures struct {
+	BatchCount      uint64 `json:"batch_count"`
+	RetryCount      uint64 `json:"retry_count"`
+	ProbeCount      uint64 `json:"probe_count"`
+	PingCount       uint64 `json:"ping_count"`
+	ConnectionCount uint64 `json:"new_connection_count"`
+}
+
+func (f *ClientFigures) addStats(stats client.Stats) {
+	f.BatchCount += stats.BatchCount
+	f.RetryCount += stats.RetryCount
+	f.ProbeCount += stats.ProbeCount
+	f.PingCount += stats.PingCount
+	f.ConnectionCount += stats.ConnectionCount
+}
+
+func (f ClientFigures) subtractFigures(start ClientFigures) ClientFigures {
+	return ClientFigures{
+		f.BatchCount - start.BatchCount, f.RetryCount - start.RetryCount, f.ProbeCount - start.ProbeCount,
+		f.PingCount - start.PingCount, f.ConnectionCount - start.ConnectionCount,
+	}
 }
 
 // WriteGap is the longest time in which one shard answered no write.
@@ -98,6 +129,7 @@ type Second struct {
 	WriteCount uint64  `json:"writes"`
 	ReadCount  uint64  `json:"reads"`
 	ErrorCount uint64  `json:"errors,omitempty"`
+	WriteP50   float64 `json:"write_p50_ms"`
 	WriteP99   float64 `json:"write_p99_ms"`
 	WriteMax   float64 `json:"write_max_ms"`
 	ReadP99    float64 `json:"read_p99_ms"`
@@ -130,15 +162,21 @@ func (r *Report) CheckVerified() error {
 func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintf(output, "%s, %d keys, %.1f s\n", r.Workload, r.KeyCount, r.DurationSeconds)
 	printLatency := func(name string, rate float64, latency Latency) {
-		fmt.Fprintf(output, "%-7s %9.0f/s  p50 %.2f ms  p99 %.2f ms  p99.9 %.2f ms  max %.2f ms\n", name, rate, latency.P50, latency.P99, latency.P999, latency.Max)
+		fmt.Fprintf(output, "%-7s %9.0f/s  %s\n", name, rate, latency.formatLatency())
 	}
 	printLatency("writes", r.WritesPerSecond, r.WriteLatency)
 	printLatency("reads", r.ReadsPerSecond, r.ReadLatency)
+	if r.FlowLatency != (Latency{}) {
+		printLatency("flows", r.ReadsPerSecond, r.FlowLatency) // a flow has one read
+	}
 	if server := r.Server; server != nil {
 		fmt.Fprintf(output, "servers: %.1f cores, %.1f µs and %.0f device bytes per write, %d MiB peak\n",
 			server.Cores, server.CPUPerWrite, server.DeviceBytesPerWrite, server.PeakResidentBytes>>20)
 	}
 	fmt.Fprintf(output, "failed conditions: %d, errors: %d (and %d in the warm-up), verified: %t\n", r.ConditionFailedCount, r.ErrorCount, r.WarmupErrorCount, r.Verified)
+	for _, kind := range slices.Sorted(maps.Keys(r.ErrorCounts)) {
+		fmt.Fprintf(output, "errors of kind %s: %d\n", kind, r.ErrorCounts[kind])
+	}
 	for _, code := range slices.Sorted(maps.Keys(r.ErrorExamples)) {
 		fmt.Fprintf(output, "example of %s: %s\n", code, r.ErrorExamples[code])
 	}
@@ -173,16 +211,22 @@ func (r *recorder) summarizePhase(p *phase, endUsage usage) Figures {
 	for _, count := range p.resultCounts {
 		requestCount += count
 	}
+	errorCounts := maps.Clone(p.droppedCounts)
+	for kind, count := range p.errorCounts {
+		errorCounts[kind.formatKind()] += count
+	}
 	return Figures{
 		DurationSeconds:      divideRounded(seconds, 1),
 		Server:               summarizeServers(p.usage.servers, endUsage.servers, &p.interval),
 		ClientCPUPerRequest:  divideRounded(float64((endUsage.clientCPU - p.usage.clientCPU).Microseconds()), float64(p.finishedCount)),
+		Clients:              endUsage.clients.subtractFigures(p.usage.clients),
 		WritesPerSecond:      divideRounded(float64(p.writeCount), seconds),
 		ReadsPerSecond:       divideRounded(float64(p.readCount), seconds),
 		WriteLatency:         p.writes.getSummary(),
 		ReadLatency:          p.reads.getSummary(),
 		SubsetWriteLatency:   p.subset.getSummary(),
 		RefusalLatency:       p.refusals.getSummary(),
+		FlowLatency:          p.flows.getSummary(),
 		SendDelay:            p.sendDelays.getSummary(),
 		SlowShare:            float64(p.slowCount+p.droppedCount) / float64(max(requestCount, 1)),
 		LongestWriteGap:      p.longestGap,
@@ -190,6 +234,7 @@ func (r *recorder) summarizePhase(p *phase, endUsage usage) Figures {
 		ReadCount:            p.readCount,
 		ConditionFailedCount: p.resultCounts[resultConditionFailed],
 		ErrorCount:           p.getErrorCount(),
+		ErrorCounts:          errorCounts,
 		RefusedCount:         p.resultCounts[resultRefused],
 		UnknownCount:         p.resultCounts[resultUnknown],
 		DroppedCount:         p.droppedCount,
@@ -209,7 +254,8 @@ func (r *recorder) summarizeSeconds() []Second {
 		writes := second.writes.getSummary()
 		timeline = append(timeline, Second{
 			Second: index, WriteCount: second.writeCount, ReadCount: second.readCount, ErrorCount: second.getErrorCount(),
-			WriteP99: writes.P99, WriteMax: writes.Max, ReadP99: second.reads.getSummary().P99, SubsetP99: second.subset.getSummary().P99,
+			WriteP50: writes.P50, WriteP99: writes.P99, WriteMax: writes.Max,
+			ReadP99: second.reads.getSummary().P99, SubsetP99: second.subset.getSummary().P99,
 		})
 	}
 	return timeline

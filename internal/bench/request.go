@@ -14,6 +14,7 @@ type requestBuffer struct {
 	scan              onelogv1.ScanRequest
 	idempotency       onelogv1.Idempotency
 	keys              [2][56]byte
+	idempotencyKey    [32]byte
 	value             []byte
 	minBalance        int64
 }
@@ -41,13 +42,15 @@ func (b *requestBuffer) buildRequest(c *call) {
 	case readHold:
 		first.Key = data.appendHoldKey(b.keys[0][:0], c.rank, c.hold.number)
 	case createToken:
-		b.buildTokenPut(c, 0)
+		b.buildTokenPut(c, 0, c.stamp)
 	case authorizePayment:
 		b.buildIncrement(c)
-		b.buildTokenPut(c, 1)
+		b.buildTokenPut(c, 1, c.stamp)
 		tokenKey := b.operations[1].Key
 		b.idempotency = onelogv1.Idempotency{Key: tokenKey[len(tokenKey)-16:], RetentionMs: b.operations[1].TtlMs}
 		b.request.Operations, b.request.Idempotency = b.operationPointers[:2], &b.idempotency
+	case placeHold, captureHold, voidHold, creditMerchant:
+		b.buildFlowWrite(c)
 	case readBalance:
 		first.Key = data.appendBalanceKey(b.keys[0][:0], c.rank)
 	case readRecord:
@@ -71,8 +74,8 @@ func (b *requestBuffer) buildIncrement(c *call) {
 	}
 }
 
-func (b *requestBuffer) buildTokenPut(c *call, index int) {
-	b.value = fillValue(b.value, c.stamp, c.load.getTokenSize(c.stamp))
+func (b *requestBuffer) buildTokenPut(c *call, index int, valueStamp uint64) {
+	b.value = fillValue(b.value, valueStamp, c.load.getTokenSize(valueStamp))
 	b.operations[index] = onelogv1.Operation{
 		Type:      request.Put,
 		Key:       c.load.dataset.appendTokenKey(b.keys[index][:0], c.rank, c.stamp),

@@ -131,6 +131,10 @@ func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1
 		if operation.Condition != onelogv1.Condition_CONDITION_NONE && operation.ExpectedVersion != current.version {
 			return result, false
 		}
+		if operation.Type == request.Delete {
+			s.previous[key], s.records[key] = current, storedRecord{}
+			return new(onelogv1.Result), true
+		}
 		if operation.TtlMs != 0 {
 			next.expiresAt = time.Now().Add(time.Duration(operation.TtlMs) * time.Millisecond)
 		}

@@ -77,7 +77,7 @@ func callUnary(ctx context.Context, node onelogv1.KVClient, message *onelogv1.Re
 		return node.Increment(ctx, &onelogv1.IncrementRequest{Key: first.Key, Delta: first.Delta, Min: first.Min, Idempotency: identity})
 	case first.Condition == onelogv1.Condition_CONDITION_VERSION:
 		return node.CompareAndSet(ctx, &onelogv1.CompareAndSetRequest{
-			Key: first.Key, Value: first.Value, Idempotency: identity,
+			Key: first.Key, Value: first.Value, TtlMs: first.TtlMs, Idempotency: identity,
 			Expected: &onelogv1.CompareAndSetRequest_ExpectedVersion{ExpectedVersion: first.ExpectedVersion},
 		})
 	default:

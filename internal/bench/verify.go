@@ -24,6 +24,7 @@ type Verification struct {
 	HoldCount         uint64 `json:"hold_count"`
 	LiveTokenCount    uint64 `json:"live_token_count"`
 	ExpiredTokenCount uint64 `json:"expired_token_count"`
+	DeletedHoldCount  uint64 `json:"deleted_hold_count,omitempty"`
 	// RepeatCount counts authorizations that were sent again with their idempotency key.
 	RepeatCount uint64 `json:"repeat_count"`
 	// Problem is why the check could not finish.
@@ -100,11 +101,15 @@ func (m *model) collectTokens() []token {
 
 func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
 	tokens := l.model.collectTokens()
-	var liveCount, expiredCount atomic.Uint64
+	var liveCount, expiredCount, deletedCount atomic.Uint64
 	err := l.runBatch(ctx, "verify tokens", len(tokens), func(index int) batchItem {
 		t := &tokens[index]
 		mustBeAbsent := l.getTime() > t.acknowledged+l.TokenTTL+expiryMargin
 		return l.newCheckedRead(l.dataset.appendTokenKey(newKeyBuffer(), t.rank, t.stamp), func(actual *onelogv1.Result) error {
+			if t.version == 0 {
+				deletedCount.Add(1)
+				return checkRecord(actual, 0, 0, 0)
+			}
 			if mayBeAbsent := l.getTime() > t.sent+l.TokenTTL-expiryMargin; actual.Version == 0 && mayBeAbsent {
 				expiredCount.Add(1)
 				return nil
@@ -116,13 +121,17 @@ func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
 			return checkRecord(actual, t.version, t.stamp, l.getTokenSize(t.stamp))
 		})
 	})
-	result.LiveTokenCount, result.ExpiredTokenCount = liveCount.Load(), expiredCount.Load()
+	result.LiveTokenCount, result.ExpiredTokenCount, result.DeletedHoldCount = liveCount.Load(), expiredCount.Load(), deletedCount.Load()
 	return err
 }
 
 // verifyRepeats sends recent authorizations again, and expects their first results.
 func (l *Load) verifyRepeats(ctx context.Context, result *Verification) error {
-	if l.weights[authorizePayment] == 0 {
+	kind := authorizePayment
+	if l.hasFlows {
+		kind = placeHold
+	}
+	if l.weights[kind] == 0 {
 		return nil
 	}
 	// A repeat after the retention would correctly execute again, so all of them
@@ -140,11 +149,11 @@ func (l *Load) verifyRepeats(ctx context.Context, result *Verification) error {
 	defer cancel()
 	return l.runBatch(ctx, "repeat authorizations", len(recent), func(index int) batchItem {
 		t, buffer := &recent[index], new(requestBuffer)
-		buffer.buildRequest(&call{load: l, callState: callState{kind: authorizePayment, rank: t.rank, stamp: t.stamp, delta: -getAmount(t.stamp)}})
+		buffer.buildRequest(&call{load: l, callState: callState{kind: kind, rank: t.rank, stamp: t.stamp, delta: -getAmount(t.stamp)}})
 		return batchItem{&buffer.request, func(results []*onelogv1.Result) {
-			if results[0].Counter != t.balance || results[1].Version != t.version {
+			if (authorization{results[0].Counter, results[1].Version}) != t.authorization {
 				l.model.addViolation(buffer.getKey(), fmt.Errorf("repeat returned balance %d and version %d, expected %d and %d",
-					results[0].Counter, results[1].Version, t.balance, t.version))
+					results[0].Counter, results[1].Version, t.authorization.balance, t.authorization.version))
 			}
 		}}
 	})

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -46,7 +47,7 @@ func (d *WorkerDriver) Submit(ctx context.Context, message *onelogv1.Request, do
 	select {
 	case d.tasks <- workerTask{ctx, message.CloneVT(), done}:
 	default:
-		done(request.NewRefusal(0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "%d requests wait for a worker", cap(d.tasks))))
+		done(request.NewRefusal(0, request.NewRefusalError(request.ReasonClientBacklog, fmt.Sprintf("%d requests wait for a worker", cap(d.tasks)))))
 	}
 }
 

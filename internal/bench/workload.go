@@ -13,6 +13,10 @@ const (
 	replaceHold
 	createToken
 	authorizePayment
+	placeHold
+	captureHold
+	voidHold
+	creditMerchant
 	readBalance
 	readHold
 	readRecord
@@ -34,8 +38,11 @@ const (
 
 // workload is a mix of requests. Changing one makes its results incomparable.
 type workload struct {
-	weights             [callKindCount]uint32
-	uniform, singleKey  bool
+	weights            [callKindCount]uint32
+	uniform, singleKey bool
+	// hasFlows makes each arrival a flow, whose steps weights counts.
+	hasFlows            bool
+	defaultClientCount  int
 	defaultKeyCount     uint64
 	defaultRecordCount  int
 	holdSize, tokenSize int
@@ -51,6 +58,7 @@ var workloads = map[string]workload{
 		defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize,
 	},
 	"authorize":   {weights: [callKindCount]uint32{authorizePayment: 1}, defaultKeyCount: defaultKeyCount, tokenSize: maxResponseSize},
+	"services":    {weights: flowWeights, hasFlows: true, defaultClientCount: 300, defaultKeyCount: defaultKeyCount, tokenSize: meanMixedSize},
 	"hot-key":     {weights: [callKindCount]uint32{changeBalance: 1}, singleKey: true},
 	"large-value": {weights: [callKindCount]uint32{replaceHold: 4, readHold: 1}, defaultKeyCount: 1000, holdSize: 100 << 10},
 	"read-only":   {weights: [callKindCount]uint32{readBalance: 1}, defaultKeyCount: defaultKeyCount},
@@ -76,17 +84,28 @@ func (w *workload) isReadOnly() bool {
 	return writes == 0
 }
 
-// getRequestRate converts Config.Rate to requests per second.
-func (w *workload) getRequestRate(rate float64) float64 {
+// GetDefaultClientCount returns the number of Go clients that a workload is defined for.
+func GetDefaultClientCount(workloadName string) int {
+	return max(workloads[workloadName].defaultClientCount, 1)
+}
+
+// getArrivalRate converts Config.Rate to requests, or flows, per second.
+func (w *workload) getArrivalRate(rate float64) float64 {
 	writes, reads := w.sumWeights()
+	if w.hasFlows {
+		return rate * float64(w.weights[readBalance]) / float64(writes)
+	}
 	if reads > writes {
 		return rate
 	}
 	return rate * float64(writes+reads) / float64(writes)
 }
 
-// buildKindTable repeats each kind by its weight, for a uniform draw.
+// buildKindTable repeats each kind of arrival by its weight, for a uniform draw.
 func (w *workload) buildKindTable() []callKind {
+	if w.hasFlows {
+		return []callKind{readBalance}
+	}
 	var table []callKind
 	for kind, weight := range w.weights {
 		table = append(table, slices.Repeat([]callKind{callKind(kind)}, int(weight))...)

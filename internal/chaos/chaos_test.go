@@ -18,8 +18,8 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
-	"github.com/dorellpay/onelog/internal/history"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/history"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -65,6 +65,31 @@ func TestRun_KeepsEveryPromiseUnderEveryKindOfFault(t *testing.T) {
 			require.Positive(t, check.CheckedCount, check.Name)
 		}
 	}
+}
+
+// Node 1 leads every shard, and each fault of the first round includes it.
+func TestRun_KeepsEveryPromiseUnderFaultsOfFollowers(t *testing.T) {
+	t.Parallel()
+	kinds := []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindOneWay, KindTerminate}
+	var faults []Fault
+	for fault := range GenerateSchedule(1, ReplicaCount) {
+		if len(faults) == len(kinds) {
+			break
+		}
+		if fault.Kind != kinds[len(faults)] || slices.Contains(fault.NodeIDs, 1) {
+			continue
+		}
+		if fault.Kind == KindKill || fault.Kind == KindPause {
+			// These links are between the other nodes, and could leave the leader without a majority.
+			fault.BlockedLinks = nil
+		}
+		faults = append(faults, fault)
+	}
+	shape := devcluster.Options{Binary: devtest.BuildBinary(t), DataDirectory: t.TempDir(), NodeCount: ReplicaCount, ShardCount: 4}
+	report, err := Run(t.Context(), newOptions(t), shape, slices.Values(faults))
+	require.NoError(t, err)
+	require.Zero(t, report.ViolationCount, "%v", report)
+	require.Len(t, report.FaultCounts, len(kinds))
 }
 
 func TestCommand_PrintsOneDocumentAndRemovesItsData(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/history"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/testkit/history"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -78,7 +78,10 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 	}
 	o.workload, o.probes = history.NewWorkload(config), newProbes(o.admin.GetTopology(), options.Seed, o.results)
 	o.stopWorkload = startInBackground(ctx, o.workload.Run)
-	o.stopProbes = startInBackground(ctx, func(ctx context.Context) { o.probes.runLoops(ctx, o.clients[0], o.nodes) })
+	o.stopProbes = startInBackground(ctx, func(ctx context.Context) {
+		defer startInBackground(ctx, func(ctx context.Context) { o.runDuplicateBursts(ctx, options.Seed) })()
+		o.probes.runLoops(ctx, o.clients[0], o.nodes)
+	})
 	return o, nil
 }
 

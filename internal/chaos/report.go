@@ -5,14 +5,15 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/dorellpay/onelog/internal/history"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/history"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // The names of the checks that this package adds to those of package history.
 const (
 	checkAcknowledged = "replicas_see_acknowledged"
+	checkDuplicates   = "concurrent_retries_agree"
 	checkEquality     = "replicas_equal"
 	checkCaughtUp     = "no_read_before_catch_up"
 	checkNoMajority   = "refusal_without_majority"
@@ -32,7 +33,7 @@ var promises = []struct {
 }{
 	{"1. Acknowledged writes are durable", []string{history.CheckExactlyOnce, checkAcknowledged, checkEquality}},
 	{"2. Operations are linearizable and run exactly once", []string{
-		history.CheckLinearizable, history.CheckRetries, history.CheckVersions, history.CheckExpiry, history.CheckErrors,
+		history.CheckLinearizable, history.CheckRetries, checkDuplicates, history.CheckVersions, history.CheckExpiry, history.CheckErrors,
 	}},
 	{"3. A restarted replica catches up before it serves reads", []string{checkCaughtUp}},
 	{"4. A shard without a majority refuses requests", []string{checkNoMajority}},

@@ -46,13 +46,14 @@ func (f Fault) String() string {
 }
 
 // GenerateSchedule returns the infinite sequence of faults that seed selects.
-// Each round has every kind once; all rounds but the first are shuffled.
+// Each round has every kind once; all rounds but the first are shuffled. In every second
+// round, starting with the first, each fault includes node 1, which leads a whole copyset.
 func GenerateSchedule(seed uint64, nodeCount int) iter.Seq[Fault] {
 	return func(yield func(Fault) bool) {
 		random, kinds := rand.New(rand.NewPCG(seed, 0)), slices.Clone(allKinds)
-		for {
+		for includesLeader := true; ; includesLeader = !includesLeader {
 			for _, kind := range kinds {
-				if !yield(generateFault(random, kind, nodeCount)) {
+				if !yield(generateFault(random, kind, nodeCount, includesLeader)) {
 					return
 				}
 			}
@@ -61,10 +62,13 @@ func GenerateSchedule(seed uint64, nodeCount int) iter.Seq[Fault] {
 	}
 }
 
-func generateFault(random *rand.Rand, kind Kind, nodeCount int) Fault {
+func generateFault(random *rand.Rand, kind Kind, nodeCount int, includesLeader bool) Fault {
 	var nodeIDs []uint32
 	for _, index := range random.Perm(nodeCount) {
 		nodeIDs = append(nodeIDs, uint32(index+1))
+	}
+	if includesLeader {
+		nodeIDs[slices.Index(nodeIDs, 1)], nodeIDs[0] = nodeIDs[0], 1
 	}
 	targetCount := 1 + random.IntN(2)
 	switch kind {

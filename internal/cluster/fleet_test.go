@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"net"
 	"os/exec"
 	"slices"
 	"strings"
@@ -10,8 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 func TestNodeCommand_GrowsAndShrinksUnderLoad(t *testing.T) {
@@ -83,20 +83,14 @@ func TestNodeCommand_CancelsDrainAndRemovesStoppedNode(t *testing.T) {
 	load.Stop()
 }
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func TestNodeCommand_MovesStoreToNewAddresses(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
 	load := c.StartLoad()
 	require.NoError(t, c.Terminate(1))
-	address := findFreeAddress(t)
-	arguments := slices.Concat(c.GetNodes()[0].Command, []string{"--client-address", address, "--peer-address", findFreeAddress(t), "--http-address", findFreeAddress(t)})
+	addresses := devtest.ReserveAddresses(t)
+	address := addresses[0]
+	arguments := slices.Concat(c.GetNodes()[0].Command, []string{"--client-address", address, "--http-address", addresses[1], "--peer-address", addresses[2]})
 	moved := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	require.NoError(t, moved.Start())
 	t.Cleanup(func() { _ = moved.Wait() })

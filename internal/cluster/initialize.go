@@ -9,12 +9,14 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -43,7 +45,9 @@ type InitOptions struct {
 	// Scatter and RandomPlacement widen the placement: see placement.Options.
 	Scatter         int
 	RandomPlacement bool
-	Dial            DialFunc
+	// MinFormatVersion refuses nodes whose release does not support it.
+	MinFormatVersion uint32
+	Dial             DialFunc
 }
 
 func (o InitOptions) getPlacementOptions() placement.Options {
@@ -54,7 +58,8 @@ func (o InitOptions) getPlacementOptions() placement.Options {
 // Initialize. It returns ErrAlreadyInitialized if nothing is left to complete.
 //
 // A store ID is used for one Join only, so an empty node that still has the
-// store ID of the first topology has never voted, and may be bootstrapped.
+// store ID of the first topology has never voted, and may be bootstrapped. One
+// that has restarted could have an old disk instead, and first compares its logs.
 func Initialize(ctx context.Context, options InitOptions) (*nodev1.Topology, error) {
 	return createCluster(ctx, options, nil)
 }
@@ -67,6 +72,9 @@ func Initialize(ctx context.Context, options InitOptions) (*nodev1.Topology, err
 func CreateEmpty(ctx context.Context, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
 	return createCluster(ctx, options, restore)
 }
+
+// joinMethod is Join or PrepareJoin.
+type joinMethod = func(nodev1.NodeClient, context.Context, *nodev1.JoinRequest, ...grpc.CallOption) (*nodev1.Empty, error)
 
 // createCluster bootstraps empty replicas if restore is nil.
 func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
@@ -92,7 +100,7 @@ func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Res
 	if err != nil {
 		return nil, err
 	}
-	join := func(index int) error {
+	callNode := func(index int, method joinMethod) error {
 		descriptor := topology.Nodes[index]
 		if !isEmpty(statuses[index]) || statuses[index].Node.StoreId != descriptor.StoreId {
 			return nil // Joined already, or a new store that the controller adopts.
@@ -100,16 +108,25 @@ func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Res
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
 		request := &nodev1.JoinRequest{Topology: topology, NodeId: descriptor.Id, Bootstrap: bootstrap}
-		if _, err := connections.GetNode(descriptor.ClientAddress).Join(ctx, request); err != nil {
+		if _, err := method(connections.GetNode(descriptor.ClientAddress), ctx, request); err != nil {
 			return fmt.Errorf("join node %d at %s: %w", descriptor.Id, descriptor.ClientAddress, err)
 		}
 		return nil
 	}
-	// The first node joins alone, so that only one of two concurrent calls proceeds.
-	if err := join(0); err != nil {
+	// No node joins until every node would keep its store ID through a restart.
+	if err := RunAll(len(statuses), func(index int) error {
+		if err := callNode(index, nodev1.NodeClient.PrepareJoin); status.Code(err) != codes.Unimplemented {
+			return err
+		}
+		return nil // Release 1.0.0 lacks the call.
+	}); err != nil {
 		return nil, err
 	}
-	if err := RunAll(len(statuses)-1, func(index int) error { return join(index + 1) }); err != nil {
+	// The first node joins alone, so that only one of two concurrent calls proceeds.
+	if err := callNode(0, nodev1.NodeClient.Join); err != nil {
+		return nil, err
+	}
+	if err := RunAll(len(statuses)-1, func(index int) error { return callNode(index+1, nodev1.NodeClient.Join) }); err != nil {
 		return nil, err
 	}
 	return topology, nil
@@ -117,11 +134,12 @@ func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Res
 
 func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
 	topology := &nodev1.Topology{
-		ClusterId:    rand.Uint64() | 1,
-		ClusterName:  statuses[0].ClusterName,
-		Version:      planner.BootstrapVersion,
-		ReplicaCount: uint32(options.ReplicaCount),
-		NextNodeId:   uint32(len(statuses)) + 1,
+		ClusterId:     rand.Uint64() | 1,
+		ClusterName:   statuses[0].ClusterName,
+		Version:       planner.BootstrapVersion,
+		ReplicaCount:  uint32(options.ReplicaCount),
+		NextNodeId:    uint32(len(statuses)) + 1,
+		FormatVersion: format.CurrentVersion,
 	}
 	if restore != nil {
 		topology.Version, topology.Restore = restoreVersion, restore
@@ -129,10 +147,17 @@ func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore 
 	for index, nodeStatus := range statuses {
 		descriptor := nodeStatus.Node.CloneVT()
 		descriptor.Id = uint32(index) + 1
+		topology.FormatVersion = min(topology.FormatVersion, format.GetSupportedVersion(nodeStatus))
+		if topology.FormatVersion < options.MinFormatVersion {
+			return nil, fmt.Errorf("the release of the node at %s supports format version %d, but the data has format version %d; upgrade the node",
+				descriptor.ClientAddress, topology.FormatVersion, options.MinFormatVersion)
+		}
 		topology.Nodes = append(topology.Nodes, descriptor)
 	}
+	placementOptions := options.getPlacementOptions()
+	placementOptions.Concentrate = planner.UsesConcentration(topology)
 	var err error
-	topology.Shards, err = placement.Create(topology.Nodes, options.getPlacementOptions())
+	topology.Shards, err = placement.Create(topology.Nodes, placementOptions)
 	return topology, err
 }
 

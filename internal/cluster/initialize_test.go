@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,15 +11,16 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // interruptInit runs an Initialize whose Join reaches only the first joinCount nodes.
 func interruptInit(t *testing.T, nodes *clustertest.Cluster, joinCount uint32) {
 	dropJoin := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if join, isJoin := request.(*nodev1.JoinRequest); isJoin && join.NodeId > joinCount {
+		if method == nodev1.Node_Join_FullMethodName && request.(*nodev1.JoinRequest).NodeId > joinCount {
 			return errors.New("interrupted")
 		}
 		return invoke(ctx, method, request, reply, connection, options...)
@@ -42,6 +44,18 @@ func TestInit_CompletesInterruptedRunAndThenRefuses(t *testing.T) {
 	load := nodes.StartLoad()
 	nodes.RequireFailure("already initialized", "init", "--shards", "4", "--replicas", "3")
 	load.Stop()
+}
+
+func TestInit_CompletesInterruptedRunAfterAllNodesRestart(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1}).StartEmptyNodes(3)
+	interruptInit(t, nodes, 1)
+	for _, started := range nodes.GetNodes()[1:] {
+		require.NoError(t, errors.Join(nodes.Kill(started.ID), nodes.Restart(started.ID)))
+	}
+	nodes.RequireSuccess("init", "--shards", "4", "--replicas", "3")
+	nodes.WaitHealthy()
+	nodes.StartLoad().Stop()
 }
 
 func TestInit_IsCompletedByControllerOnceMajorityJoined(t *testing.T) {
@@ -77,4 +91,14 @@ func TestInit_RefusesInvalidNodesAndChangesNothing(t *testing.T) {
 	nodes.RequireFailure("replica count 5 exceeds node count 1", "init", first)
 	nodes.RequireFailure("shard count 0", "init", "--shards", "0", first)
 	nodes.RequireFailure("has not joined a cluster", "status")
+}
+
+// With a table and a sync per shard, a join of many shards exceeds its timeout.
+func TestInit_WritesOneTableForAllShards(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1000})
+	tables, err := filepath.Glob(filepath.Join(c.GetDataDirectory(1), node.TablesName, "*.sst"))
+	require.NoError(t, err)
+	require.Len(t, tables, 1)
+	c.WaitHealthy()
 }

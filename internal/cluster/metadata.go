@@ -1,15 +1,16 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
-	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -23,9 +24,10 @@ const (
 // errConflict means that another writer changed a metadata record first.
 var errConflict = errors.New("metadata record changed concurrently")
 
-// storedPlan is a committed plan with the version of its record. It is immutable.
+// storedPlan is a committed plan with the value and the version of its record. It is immutable.
 type storedPlan struct {
 	plan    *adminv1.Plan
+	value   []byte
 	version uint64
 }
 
@@ -73,7 +75,8 @@ func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, 
 		return storedPlan{}, err
 	case record.Version == 0:
 		return m.seedPlan(ctx)
-	case record.Version == cached.version:
+	// A recovered metadata group starts empty, and so repeats versions.
+	case record.Version == cached.version && bytes.Equal(record.Value, cached.value):
 		return cached, nil
 	}
 	plan := &adminv1.Plan{}
@@ -83,7 +86,7 @@ func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, 
 	if plan.FormatVersion > planFormatVersion {
 		return storedPlan{}, fmt.Errorf("plan has format version %d, expected %d: %w", plan.FormatVersion, planFormatVersion, disk.ErrNewerFormat)
 	}
-	return storedPlan{plan, record.Version}, nil
+	return storedPlan{plan, bytes.Clone(record.Value), record.Version}, nil
 }
 
 func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
@@ -107,5 +110,5 @@ func (m metadata) storePlan(ctx context.Context, plan *adminv1.Plan, expectedVer
 	if err != nil {
 		return storedPlan{}, err
 	}
-	return storedPlan{plan, result.Version}, nil
+	return storedPlan{plan, value, result.Version}, nil
 }

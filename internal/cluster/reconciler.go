@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Rounds are busyPollInterval apart while there is work, and otherwise
-	// idlePollInterval, which sets the idle CPU use (journal/control-plane-scale.md).
+	// Rounds are busyPollInterval apart while there is work. Without work or load they are
+	// idlePollInterval apart, which sets the idle CPU use (journal/control-plane-scale.md).
 	busyPollInterval = 500 * time.Millisecond
 	idlePollInterval = 3 * time.Second
 	// pollWait is how long a round waits for slow nodes. A later answer counts
@@ -121,11 +121,7 @@ func (r *reconciler) runRounds(ctx context.Context) {
 			}
 			r.unsettledShards.Set(float64(r.planner.GetUnsettledCount()))
 			r.startActions(ctx)
-			if r.isConfirmed && r.planner.IsIdle() {
-				nextRound = time.After(idlePollInterval)
-			} else {
-				nextRound = time.After(busyPollInterval)
-			}
+			nextRound = time.After(r.getPollInterval())
 		case result := <-r.actionResults:
 			r.planner.FinishAction(result.action, result.membership, result.err == nil)
 			if planning == nil {
@@ -136,6 +132,16 @@ func (r *reconciler) runRounds(ctx context.Context) {
 			r.startActions(ctx)
 		}
 	}
+}
+
+func (r *reconciler) getPollInterval() time.Duration {
+	switch {
+	case !r.isConfirmed || !r.planner.IsIdle():
+		return busyPollInterval
+	case r.planner.IsUnderLoad():
+		return planner.LoadPollInterval
+	}
+	return idlePollInterval
 }
 
 // detectMembershipChanges asks for the replicas after a change that an idle
@@ -180,6 +186,12 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 			r.config.Logger.Info("updated node", "node", node.Id, "state", formatState(node.State.String()), "store", node.StoreId,
 				"peer_address", node.PeerAddress, "zone", node.Zone, "pending_moves", len(proposed.Targets))
 		}
+	}
+	if spreadCount := len(listSpreadShards(proposed.Topology)); spreadCount != len(listSpreadShards(stored.plan.Topology)) {
+		r.config.Logger.Info("rearranged leaders", "spread_shard_count", spreadCount, "saturation_rates", proposed.SaturationRates)
+	}
+	if len(proposed.Targets) > 0 && len(stored.plan.Targets) == 0 {
+		r.config.Logger.Info("planned moves", "shard_count", len(proposed.Targets))
 	}
 	r.planner.Update(proposed, nil, time.Now())
 	return nil

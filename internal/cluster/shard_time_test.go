@@ -8,46 +8,66 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 )
 
+func getGauge(t *testing.T, node *clustertest.SimulatedNode, name string) float64 {
+	families, err := node.Registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.Metric[0].Gauge.GetValue()
+		}
+	}
+	require.FailNow(t, "the metric is missing", name)
+	return 0
+}
+
 func TestStatusAndMetric_ShowAShardThatIsAheadUntilRealTimeReachesIt(t *testing.T) {
-	const jump, elapsed = 5 * time.Minute, time.Minute
+	// A shard follows 16 steps back, and then stands still.
+	const stepCount, step, elapsed = 17, 5 * time.Minute, time.Minute
+	const metricName = "onelog_max_shard_time_ahead_seconds"
 	synctest.Test(t, func(t *testing.T) {
 		ctx, node := t.Context(), clustertest.StartSimulatedNode(t, 1)
-		getMetric := func() float64 {
-			families, err := node.Registry.Gather()
+		for range stepCount {
+			require.True(t, node.Admin.TakeSurvey(ctx).GetStatus().Healthy)
+			_, err := node.Client.Increment(ctx, "counter", 1)
 			require.NoError(t, err)
-			for _, family := range families {
-				if family.GetName() == "onelog_max_shard_time_ahead_seconds" {
-					return family.Metric[0].Gauge.GetValue()
-				}
-			}
-			require.FailNow(t, "the metric is missing")
-			return 0
+			node.ClockOffsetMs.Add(-step.Milliseconds())
+			_, err = node.Admin.AcceptWallClocks(ctx)
+			require.NoError(t, err)
+			_, err = node.Client.Increment(ctx, "counter", 1)
+			require.NoError(t, err)
 		}
-		node.ClockOffsetMs.Store(jump.Milliseconds())
-		time.Sleep(time.Second)
-		_, err := node.Client.Increment(ctx, "counter", 1, client.WithIdempotencyKey("during the jump"))
-		require.NoError(t, err)
-		node.ClockOffsetMs.Store(0)
 		time.Sleep(elapsed)
 
 		status := node.Admin.TakeSurvey(ctx).GetStatus()
 		require.False(t, status.Healthy)
 		require.Contains(t, status.TimeAheadShards, status.Shards[1])
-		require.InDelta(t, (jump - elapsed).Milliseconds(), status.Shards[1].TimeAheadMs, 2000)
-		require.InDelta(t, (jump - elapsed).Seconds(), getMetric(), 2)
-		_, err = node.Client.Increment(ctx, "counter", 1)
-		require.ErrorContains(t, err, "is behind shard time")
-		record, err := node.Client.Increment(ctx, "counter", 1, client.WithIdempotencyKey("after the jump"))
+		require.InDelta(t, (step - elapsed).Milliseconds(), status.Shards[1].TimeAheadMs, 2000)
+		require.InDelta(t, (step - elapsed).Seconds(), getGauge(t, node, metricName), 2)
+		record, err := node.Client.Increment(ctx, "counter", 1, client.WithIdempotencyKey("after the steps"))
 		require.NoError(t, err)
-		require.EqualValues(t, 2, record.Counter)
+		require.EqualValues(t, 2*stepCount+1, record.Counter)
 
-		time.Sleep(jump)
+		time.Sleep(step)
 		require.True(t, node.Admin.TakeSurvey(ctx).GetStatus().Healthy)
-		require.Zero(t, getMetric())
-		_, err = node.Client.Increment(ctx, "counter", 1)
-		require.NoError(t, err)
+		require.Zero(t, getGauge(t, node, metricName))
+	})
+}
+
+func TestClockStep_LeavesNoShardAheadAndRefusesNoSession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, node := t.Context(), clustertest.StartSimulatedNode(t, 1)
+		for index, offset := range []time.Duration{25 * time.Hour, 0} {
+			node.ClockOffsetMs.Store(offset.Milliseconds())
+			// The client refreshes its cluster time meanwhile.
+			time.Sleep(2 * time.Minute)
+			record, err := node.Client.Increment(ctx, "counter", 1)
+			require.NoError(t, err)
+			require.EqualValues(t, index+1, record.Counter)
+			require.InDelta(t, offset.Seconds(), getGauge(t, node, "onelog_wall_clock_deviation_seconds"), 1)
+			require.True(t, node.Admin.TakeSurvey(ctx).GetStatus().Healthy)
+		}
 	})
 }

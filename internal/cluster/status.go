@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -16,35 +17,42 @@ const (
 	topShardCount = 5
 	// sampleInterval separates the two polls of SampleStatus.
 	sampleInterval = 250 * time.Millisecond
-	// maxTimeAheadMs is the difference up to which nodes consider clocks to agree.
-	maxTimeAheadMs = 10_000
 )
 
 // Status summarizes a cluster. Its lists of shard IDs include the metadata
 // group as shard 0.
 type Status struct {
-	ClusterName     string       `json:"cluster_name"`
-	TopologyVersion uint64       `json:"topology_version"`
-	ShardCount      int          `json:"shard_count"`
-	ReplicaCount    int          `json:"replica_count"`
-	Nodes           []NodeStatus `json:"nodes"`
+	ClusterName     string `json:"cluster_name"`
+	ClusterID       uint64 `json:"cluster_id,string"`
+	TopologyVersion uint64 `json:"topology_version"`
+	// FormatVersion rises once every node has that MaxFormatVersion.
+	FormatVersion uint32       `json:"format_version"`
+	ShardCount    int          `json:"shard_count"`
+	ReplicaCount  int          `json:"replica_count"`
+	Nodes         []NodeStatus `json:"nodes"`
 	// AllShardsHaveLeader is true if LeaderlessShards is empty.
 	AllShardsHaveLeader bool `json:"all_shards_have_leader"`
 	// Healthy is true if, in addition, every shard's members are exactly its
-	// placement, running and caught up, and TimeAheadShards is empty.
+	// placement, running, caught up and know cluster time, and TimeAheadShards is empty.
 	Healthy bool `json:"healthy"`
 	// LeaderlessShards have no leader that a majority follows.
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
+	// WaitingReplicas are in leaderless shards, and lack evidence that their disk is current.
+	WaitingReplicas []ShardProblem `json:"waiting_replicas"`
+	// DivergedReplicas have stopped, because their shard has committed two histories.
+	DivergedReplicas []ShardProblem `json:"diverged_replicas"`
 	// UnderReplicatedShards have fewer running, caught-up voters than placed.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
 	// MovingShards have a membership that differs from their placement.
 	MovingShards []uint32 `json:"moving_shards"`
+	// SpreadShards are data shards whose copyset has several preferred leaders. That is no fault.
+	SpreadShards []uint32 `json:"spread_shards"`
 	// PinningShards hold back log truncation on some node.
 	PinningShards []uint32 `json:"pinning_shards"`
 	// ThrottledShards refuse writes on some node until they have flushed.
 	ThrottledShards []uint32 `json:"throttled_shards"`
 	// TimeAheadShards have a shard time that is more than 10 s ahead of the
-	// clocks. The furthest comes first.
+	// clocks, and that cannot be set back. The furthest comes first.
 	TimeAheadShards []ShardStatus `json:"time_ahead_shards"`
 	// HottestShards and LaggingShards are the top of Shards by request count and lag.
 	HottestShards []ShardStatus `json:"hottest_shards"`
@@ -63,19 +71,27 @@ type NodeStatus struct {
 	// "damaged", "starting" or "stopping".
 	State string `json:"state"`
 	// PlacementState is "active", "draining" or "dead".
-	PlacementState  string            `json:"placement_state"`
-	Ready           bool              `json:"ready"`
-	Problem         string            `json:"problem,omitempty"`
-	ReplicaCount    int               `json:"replica_count"`
-	LeaderCount     int               `json:"leader_count"`
-	MaxLag          uint64            `json:"max_lag_entries"`
-	LogBytes        uint64            `json:"log_bytes"`
-	ReplayBytes     uint64            `json:"replay_bytes"`
-	TableBytes      uint64            `json:"table_bytes"`
-	MemtableBytes   uint64            `json:"memtable_bytes"`
-	PinningShards   []uint32          `json:"pinning_shards,omitempty"`
-	ThrottledShards []uint32          `json:"throttled_shards,omitempty"`
-	Counters        map[string]uint64 `json:"counters,omitempty"`
+	PlacementState string `json:"placement_state"`
+	Ready          bool   `json:"ready"`
+	// MaxFormatVersion is the highest that the node's release supports, or 0 if it is unreachable.
+	MaxFormatVersion uint32            `json:"max_format_version"`
+	Problem          string            `json:"problem,omitempty"`
+	ReplicaCount     int               `json:"replica_count"`
+	LeaderCount      int               `json:"leader_count"`
+	MaxLag           uint64            `json:"max_lag_entries"`
+	LogBytes         uint64            `json:"log_bytes"`
+	ReplayBytes      uint64            `json:"replay_bytes"`
+	TableBytes       uint64            `json:"table_bytes"`
+	MemtableBytes    uint64            `json:"memtable_bytes"`
+	PinningShards    []uint32          `json:"pinning_shards,omitempty"`
+	ThrottledShards  []uint32          `json:"throttled_shards,omitempty"`
+	Counters         map[string]uint64 `json:"counters,omitempty"`
+	// WallClockAheadMs is the node's wall clock minus cluster time.
+	WallClockAheadMs int64 `json:"wall_clock_ahead_ms"`
+	// LacksClusterTime is set while the node's replicas refuse requests for that reason.
+	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
+	// SlowReason is set while the node is much slower than its peers, and therefore yields its leaderships.
+	SlowReason string `json:"slow_reason,omitempty"`
 }
 
 // ShardStatus summarizes one shard.
@@ -120,9 +136,27 @@ func (c *Client) SampleStatus(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 	elapsed := time.Since(start)
-	status := c.TakeSurvey(ctx).GetStatus()
+	survey := c.TakeSurvey(ctx)
+	c.resolveLeaderChanges(ctx, survey, earlier)
+	status := survey.GetStatus()
 	status.rankByRate(earlier, elapsed)
 	return status, ctx.Err()
+}
+
+// resolveLeaderChanges polls again for the shards that have lost their leader since earlier. Nodes
+// answer at different times, so a poll during a routine transfer finds no confirmed leader either.
+func (c *Client) resolveLeaderChanges(ctx context.Context, survey *Survey, earlier *Status) {
+	var later *Survey
+	for id := range survey.Shards {
+		if survey.Shards[id].HasConfirmedLeader() || earlier.Shards[id].LeaderNodeID == 0 {
+			continue
+		}
+		if later == nil {
+			_ = clock.Sleep(ctx, sampleInterval)
+			later = pollTopology(ctx, c.Connections, survey.Topology)
+		}
+		survey.Shards[id] = later.Shards[id]
+	}
 }
 
 func (s *Status) rankByRate(earlier *Status, elapsed time.Duration) {
@@ -142,13 +176,18 @@ func (s ShardStatus) getRequestCount() uint64 { return s.WriteCount + s.ReadCoun
 func (s *Survey) GetStatus() *Status {
 	result := &Status{
 		ClusterName:           s.Topology.ClusterName,
+		ClusterID:             s.Topology.ClusterId,
 		TopologyVersion:       s.Topology.Version,
+		FormatVersion:         format.GetVersion(s.Topology),
 		ShardCount:            len(s.Topology.Shards) - 1,
 		ReplicaCount:          int(s.Topology.ReplicaCount),
 		Nodes:                 make([]NodeStatus, len(s.Topology.Nodes)),
 		LeaderlessShards:      []uint32{},
+		WaitingReplicas:       s.ListWaitingReplicas(nil),
+		DivergedReplicas:      s.listProblems((*nodev1.ReplicaStatus).GetDivergence),
 		UnderReplicatedShards: []uint32{},
 		MovingShards:          []uint32{},
+		SpreadShards:          listSpreadShards(s.Topology),
 		PinningShards:         []uint32{},
 		ThrottledShards:       []uint32{},
 		TimeAheadShards:       []ShardStatus{},
@@ -175,16 +214,27 @@ func (s *Survey) GetStatus() *Status {
 		if len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
 			result.MovingShards = append(result.MovingShards, shard.ID)
 		}
-		if shard.TimeAheadMs > maxTimeAheadMs {
+		if shard.TimeAheadMs > clock.MaxDeviationMs {
 			result.TimeAheadShards = append(result.TimeAheadShards, shard)
 		}
 	}
 	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
-	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0
+	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0 &&
+		!slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime })
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
+}
+
+func listSpreadShards(topology *nodev1.Topology) []uint32 {
+	shardIDs := []uint32{}
+	for id, placed := range topology.Shards {
+		if id > 0 && !placed.IsConcentrated {
+			shardIDs = append(shardIDs, uint32(id))
+		}
+	}
+	return shardIDs
 }
 
 func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
@@ -200,8 +250,11 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 		node.State, node.Problem = "unreachable", s.Failures[descriptor.Id].Error()
 		return node
 	}
+	node.WallClockAheadMs, node.MaxFormatVersion = reported.GetWallClockAheadMs(), format.GetSupportedVersion(reported)
+	// Format version 1 reports neither clock.
+	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
-	node.LogBytes, node.ReplayBytes = reported.LogBytes, reported.ReplayBytes
+	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
 	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
 	for _, replica := range reported.Replicas {
@@ -221,6 +274,9 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 		shard.ReadCount += replica.Status.ReadCount
 	}
 	for _, member := range report.Membership.GetMembers() {
+		if member.IsPlaceholder() {
+			continue
+		}
 		if member.Learner {
 			shard.Learners = append(shard.Learners, member.NodeId)
 			continue

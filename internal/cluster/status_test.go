@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -50,8 +51,8 @@ func TestStatus_NamesPinningThrottledAndLaggingShards(t *testing.T) {
 func TestStatus_NamesShardsWhoseLeaderIsAheadOfTheClocks(t *testing.T) {
 	const dayMs = 86_400_000
 	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
-		statuses[1].Replicas[0].TimeAheadMs, statuses[2].Replicas[0].TimeAheadMs = maxTimeAheadMs, dayMs
-		statuses[1].Replicas[1].TimeAheadMs, statuses[1].Replicas[2].TimeAheadMs = maxTimeAheadMs+1, dayMs
+		statuses[1].Replicas[0].TimeAheadMs, statuses[2].Replicas[0].TimeAheadMs = clock.MaxDeviationMs, dayMs
+		statuses[1].Replicas[1].TimeAheadMs, statuses[1].Replicas[2].TimeAheadMs = clock.MaxDeviationMs+1, dayMs
 	})
 	require.False(t, status.Healthy)
 	require.Equal(t, []ShardStatus{status.Shards[2], status.Shards[1]}, status.TimeAheadShards)

@@ -21,7 +21,7 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 	defer cancel()
 	topologies := make([]*nodev1.Topology, len(endpoints))
 	err := RunAll(len(endpoints), func(index int) error {
-		topology, err := connections.GetNode(endpoints[index]).GetTopology(ctx, &nodev1.Empty{})
+		topology, err := connections.fetchOwnTopology(ctx, endpoints[index])
 		if err == nil && topology.Version == 0 {
 			err = errors.New("node has not joined a cluster")
 		}

@@ -22,6 +22,8 @@ const (
 	maxCompareAttempts = 3
 )
 
+var errDiverged = errors.New("the shard has stopped, because its replicas have diverged")
+
 // Verdict is the result of comparing one shard's replicas.
 type Verdict string
 
@@ -105,14 +107,16 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 		started, err := leader.StartChecksum(ctx, &nodev1.ShardRequest{ShardId: shardID})
 		result.Index, result.Replicas = started.GetIndex(), nil
 		for _, member := range replica.Membership.GetMembers() {
-			if !member.Learner {
+			if !member.Learner && !member.IsPlaceholder() {
 				result.Replicas = append(result.Replicas, ReplicaChecksum{NodeID: member.NodeId, ReplicaID: member.ReplicaId})
 			}
 		}
 		return err
 	})
 	if err != nil {
-		result.Error = err.Error()
+		if result.Error = err.Error(); errors.Is(err, errDiverged) {
+			result.Verdict = VerdictDivergent
+		}
 		return result
 	}
 	_ = RunAll(len(result.Replicas), func(index int) error {
@@ -200,6 +204,12 @@ func (c *Client) callWithMembership(ctx context.Context, shardID uint32, call fu
 			return err
 		}
 		for _, replica := range nodeStatus.Replicas {
+			if replica.ShardId == shardID && replica.Divergence != "" {
+				return PermanentError{fmt.Errorf("%w: node %d reports: %s", errDiverged, nodeStatus.Node.GetId(), replica.Divergence)}
+			}
+			if replica.ShardId == shardID && replica.WaitReason != "" {
+				return PermanentError{fmt.Errorf("node %d reports: %s", nodeStatus.Node.GetId(), replica.WaitReason)}
+			}
 			if replica.ShardId == shardID && replica.IsLeader {
 				ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 				defer cancel()

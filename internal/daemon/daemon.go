@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -19,23 +20,20 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/rpc"
-	"github.com/dorellpay/onelog/internal/security"
 	"github.com/dorellpay/onelog/internal/server"
+	"github.com/dorellpay/onelog/internal/server/security"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// drainTimeout is how long clients get to finish after the node has stopped.
-	drainTimeout = 2 * time.Second
-	// Each of the server's buffers gets 1/bufferBudgetDivisor of the memory budget.
-	bufferBudgetDivisor = 32
-)
+// drainTimeout is how long clients get to finish after the node has stopped.
+const drainTimeout = 2 * time.Second
 
 // Config configures one node process.
 type Config struct {
-	// Node's Dial and Registry are set by Run, and so are its advertised addresses
+	// Node's ProcessID, Dial and Registry are set by Run, and so are its advertised addresses
 	// where they are empty. All listeners use its Network.
 	Node node.Config
 	// Cluster's Node, Dial, Logger and Registry are set by Run.
@@ -43,6 +41,10 @@ type Config struct {
 	ClientListenAddress, HTTPListenAddress string
 	// AdvertiseHost replaces the host of the listen addresses when they are advertised.
 	AdvertiseHost string
+	// HTTPAllowedHosts are further names under which HTTP clients reach the node without TLS.
+	HTTPAllowedHosts []string
+	// OpenFileLimit is the number of file descriptors of the process, or 0 if it has no limit.
+	OpenFileLimit int
 	// Credentials is nil for plaintext.
 	Credentials *security.NodeCredentials
 	// Registry is served at /metrics. Nil means a new one.
@@ -58,7 +60,7 @@ type Config struct {
 // leadership and answers pending requests before it returns nil.
 func Run(ctx context.Context, config Config) error {
 	plainNetwork := config.Node.Network
-	if err := config.fillDefaults(); err != nil {
+	if err := cmp.Or(config.divideDescriptors(), config.fillDefaults()); err != nil {
 		return err
 	}
 	local, err := node.New(config.Node)
@@ -91,13 +93,19 @@ func (c *Config) fillDefaults() error {
 	if c.Credentials != nil {
 		c.Node.Network = c.Credentials.WrapNetwork(c.Node.Network)
 	}
-	c.Node.Dial, c.Node.Registry = rpc.Dialer{Network: c.Node.Network}.Dial, c.Registry
-	c.Cluster.Dial, c.Cluster.Logger, c.Cluster.Registry = c.Node.Dial, c.Node.Logger, c.Registry
-	return cmp.Or(
+	err := cmp.Or(
 		c.fillAdvertisedAddress(&c.Node.ClientAddress, c.ClientListenAddress),
 		c.fillAdvertisedAddress(&c.Node.HTTPAddress, c.HTTPListenAddress),
 		c.fillAdvertisedAddress(&c.Node.PeerAddress, c.Node.PeerListenAddress),
 	)
+	c.Node.ProcessID, c.Node.Registry = fmt.Sprintf("%016x", rand.Uint64()), c.Registry
+	c.Node.Dial = c.newDialer(c.Node.Network).Dial
+	c.Cluster.Dial, c.Cluster.Logger, c.Cluster.Registry = c.Node.Dial, c.Node.Logger, c.Registry
+	return err
+}
+
+func (c *Config) newDialer(base network.Network) rpc.Dialer {
+	return rpc.Dialer{Network: base, Caller: rpc.Process{ID: c.Node.ProcessID, RegisteredAddress: c.Node.ClientAddress}}
 }
 
 func (c *Config) fillAdvertisedAddress(advertised *string, listenAddress string) error {
@@ -126,19 +134,27 @@ func (c *Config) fillAdvertisedAddress(advertised *string, listenAddress string)
 	return nil
 }
 
+// routingNode hides a topology that may lead to the cluster that the node is a copy from.
+type routingNode struct{ *node.Node }
+
+func (n routingNode) LoadTopology() *nodev1.Topology { return n.LoadRoutingTopology() }
+
 func serveNode(ctx context.Context, config Config, local *node.Node, clientListener, httpListener net.Listener) error {
 	logger := config.Node.Logger
 	group, ctx := errgroup.WithContext(ctx)
+	api := server.New(server.Config{
+		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: logger, Registry: config.Registry,
+		SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller,
+		MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
+	})
+	defer api.Close()
+	clientListener, httpListener = api.WrapListener(clientListener), api.WrapListener(httpListener)
 	var tlsConfig *tls.Config
 	if config.Credentials != nil {
 		tlsConfig = config.Credentials.NewServerConfig()
 		httpListener = tls.NewListener(httpListener, tlsConfig)
 		watchCredentials(ctx, group, config)
 	}
-	api := server.New(server.Config{
-		Node: local, Dial: config.Node.Dial, Logger: logger, Registry: config.Registry, BufferBudget: config.Node.MemoryBudget / bufferBudgetDivisor,
-	})
-	defer api.Close()
 	config.Cluster.Node = local
 	controller := cluster.NewController(config.Cluster)
 	grpcServer := api.NewGRPCServer(tlsConfig)
@@ -150,7 +166,7 @@ func serveNode(ctx context.Context, config Config, local *node.Node, clientListe
 			administrative.Handle(pattern, handler)
 		}
 	}
-	httpServer := api.NewHTTPServer(administrative)
+	httpServer := api.NewHTTPServer(administrative, append([]string{config.Node.HTTPAddress, config.HTTPListenAddress}, config.HTTPAllowedHosts...)...)
 
 	logger.Info("listening", "client_address", config.Node.ClientAddress, "http_address", config.Node.HTTPAddress,
 		"peer_address", config.Node.PeerAddress, "tls", tlsConfig != nil)
@@ -161,6 +177,12 @@ func serveNode(ctx context.Context, config Config, local *node.Node, clientListe
 		return ignoreError(err, ctx.Err())
 	})
 	group.Go(func() error {
+		local.SetDrain(func() {
+			select {
+			case <-api.Drain():
+			case <-time.After(drainTimeout):
+			}
+		})
 		err := local.Run(ctx)
 		// Returning first ends the controller if the node has failed.
 		group.Go(func() error {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,7 +56,7 @@ type Options struct {
 type Cluster struct {
 	options     Options
 	dialer      rpc.Dialer
-	reservation net.Listener
+	reservation reservation
 
 	mutex   sync.Mutex
 	shape   Shape
@@ -98,8 +97,6 @@ func (c *Cluster) prepareDirectory() error {
 	if c.shape, err = resolveShape(c.options); err != nil {
 		return err
 	}
-	// The ports are checked only once: a concurrent fork inherits the listener
-	// of a check, and keeps its port in use until it calls exec.
 	if c.shape.BasePort != 0 {
 		if err := checkPorts(c.shape.BasePort, c.shape.NodeCount); err != nil {
 			return err
@@ -109,6 +106,9 @@ func (c *Cluster) prepareDirectory() error {
 		if c.shape.BasePort, c.reservation, err = reservePorts(c.shape); err != nil {
 			return err
 		}
+	}
+	if err := discardInterruptedStart(c.options.DataDirectory); err != nil {
+		return err
 	}
 	if err := os.MkdirAll(c.options.DataDirectory, 0o755); err != nil {
 		return err
@@ -225,9 +225,7 @@ func (c *Cluster) Stop() error {
 		})
 	}
 	group.Wait()
-	if c.reservation != nil {
-		c.reservation.Close()
-	}
+	c.reservation.releaseBlocks()
 	return err
 }
 

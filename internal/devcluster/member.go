@@ -2,7 +2,6 @@ package devcluster
 
 import (
 	"fmt"
-	"path/filepath"
 	"runtime"
 	"slices"
 
@@ -19,7 +18,7 @@ type member struct {
 
 func (c *Cluster) describeNode(id uint32) Node {
 	port := c.shape.BasePort + int(id-1)*portsPerNode
-	directory := filepath.Join(c.options.DataDirectory, fmt.Sprintf("node%d", id))
+	directory := getNodeDirectory(c.options.DataDirectory, id)
 	node := Node{
 		ID:            id,
 		ClientAddress: formatAddress(port),
@@ -118,7 +117,7 @@ func (c *Cluster) Terminate(id uint32) error {
 	return c.controlProcess(id, "terminate", (*process).terminateProcess)
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP, and waits until the node has stopped.
 func (c *Cluster) Pause(id uint32) error {
 	return c.controlProcess(id, "pause", (*process).pauseProcess)
 }

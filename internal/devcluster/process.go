@@ -102,7 +102,10 @@ func (p *process) terminateProcess() error {
 
 func (p *process) pauseProcess() error {
 	p.paused.Store(true)
-	return p.handle.Signal(syscall.SIGSTOP)
+	if err := p.handle.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return waitUntilStopped(p.handle.Pid)
 }
 
 func (p *process) resumeProcess() error {

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 
-	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 // The shape of a new cluster, unless Options names another.
@@ -25,13 +22,6 @@ const (
 const (
 	shapeFileName = "shape.json"
 	shapeVersion  = 1
-	portsPerNode  = 3
-
-	// Free ports come from blocks below the ephemeral range, so that no outgoing
-	// connection takes the port of a stopped node.
-	firstBlockPort = 10000
-	blockPortCount = 200
-	blockCount     = 50
 )
 
 // Shape is what a data directory fixes at its first start.
@@ -115,43 +105,4 @@ func resolveShape(options Options) (Shape, error) {
 		return shape, fmt.Errorf("%d nodes from base port %d need ports above %d", shape.NodeCount, shape.BasePort, math.MaxUint16)
 	}
 	return shape, nil
-}
-
-func formatAddress(port int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-}
-
-// checkPorts fails if a port of nodeCount nodes from basePort is in use.
-func checkPorts(basePort, nodeCount int) error {
-	lastPort := basePort + nodeCount*portsPerNode - 1
-	for port := basePort; port <= lastPort; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err != nil {
-			return fmt.Errorf("ports %d to %d must be free (stop the process that uses them, or choose another base port): %w", basePort, lastPort, err)
-		}
-		listener.Close()
-	}
-	return nil
-}
-
-// reservePorts returns a base port for shape. The listener, on the port before
-// it, keeps other clusters out of the block while nodes are stopped.
-func reservePorts(shape Shape) (int, net.Listener, error) {
-	if shape.BasePort != 0 {
-		// The port before a base port that the user chose may be in use.
-		listener, _ := net.Listen("tcp", formatAddress(shape.BasePort-1))
-		return shape.BasePort, listener, nil
-	}
-	for _, block := range rand.Perm(blockCount) {
-		basePort := firstBlockPort + block*blockPortCount + 1
-		listener, err := net.Listen("tcp", formatAddress(basePort-1))
-		if err != nil {
-			continue
-		}
-		if checkPorts(basePort, shape.NodeCount) == nil {
-			return basePort, listener, nil
-		}
-		listener.Close()
-	}
-	return 0, nil, fmt.Errorf("no free ports for %d nodes between %d and %d", shape.NodeCount, firstBlockPort, firstBlockPort+blockCount*blockPortCount)
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 func TestResolveShape_LimitsDefaultReplicasToNodes(t *testing.T) {
@@ -59,7 +59,7 @@ func TestGetSizingArguments_StaysWithinHalfOfHostMemory(t *testing.T) {
 		memoryBytes         uint64
 		expected            string
 	}{
-		{45, 32, 125 << 30, "--memory-budget 900MiB"},
+		{45, 32, 125 << 30, "--memory-budget 800MiB"},
 		{5, 8, 8 << 30, "--memory-budget 500MiB"},
 	} {
 		require.Contains(t, strings.Join(getSizingArguments(test.nodeCount, test.cpuCount, test.memoryBytes), " "), test.expected)

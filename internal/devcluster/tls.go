@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/server/security"
 )
 
 const certificateValidity = 10 * 365 * 24 * time.Hour
@@ -36,7 +36,11 @@ func createCertificates(dataDirectory string) error {
 	}
 	writePair := func(name string, pair security.KeyPair) error {
 		files := GetCertificateFiles(dataDirectory, name)
-		return errors.Join(os.WriteFile(files.Certificate, pair.Certificate, 0o644), os.WriteFile(files.Key, pair.Key, 0o600))
+		if err := errors.Join(os.WriteFile(files.Certificate, pair.Certificate, 0o644), os.WriteFile(files.Key+".tmp", pair.Key, 0o600)); err != nil {
+			return err
+		}
+		// The administrator's key marks the set as complete, so it must not be partial.
+		return os.Rename(files.Key+".tmp", files.Key)
 	}
 	if err := errors.Join(writePair("ca", authority), writePair("node", node)); err != nil {
 		return err

@@ -76,7 +76,7 @@ func decodeParameters(key, document []byte, convert func(*jsonv1.Parameters) (*o
 func decodeDocument(document []byte, message proto.Message) *onelogv1.Error {
 	err := protojson.Unmarshal(document, message)
 	if err == nil {
-		return nil
+		return refuseNull(document)
 	}
 	// The library's message quotes the offending token, which can be a large value.
 	return request.NewInvalidError("invalid JSON: %.200s", strings.TrimSpace(strings.TrimPrefix(err.Error(), "proto:")))

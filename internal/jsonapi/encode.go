@@ -28,13 +28,16 @@ type Transaction struct {
 
 // Page is the reply to a scan.
 type Page struct {
-	Records []Record `json:"records"`
-	More    bool     `json:"more"`
+	Records              []Record `json:"records"`
+	More                 bool     `json:"more"`
+	NextStartAfter       *string  `json:"next_start_after,omitempty"`
+	NextStartAfterBase64 []byte   `json:"next_start_after_base64,omitempty"`
 }
 
 // Error is the reply to any request that was not applied.
 type Error struct {
 	Code    string `json:"code"`
+	Reason  string `json:"reason,omitempty"`
 	Message string `json:"message"`
 	Outcome string `json:"outcome,omitempty"`
 	// FailedIndex and Record describe a failed condition and the state that it saw.
@@ -89,6 +92,9 @@ func NewTransaction(message *onelogv1.Request, response *onelogv1.Response) Tran
 // NewPage converts the response to a scan.
 func NewPage(response *onelogv1.Response) Page {
 	page := Page{Records: make([]Record, len(response.Results)), More: response.More}
+	if len(response.NextStartAfter) > 0 {
+		page.NextStartAfter, page.NextStartAfterBase64 = encodeBytes(response.NextStartAfter)
+	}
 	for index, result := range response.Results {
 		record := newRecord(result, true)
 		record.Key, record.KeyBase64 = encodeBytes(result.Key)
@@ -102,7 +108,8 @@ func NewPage(response *onelogv1.Response) Page {
 func NewError(message *onelogv1.Request, response *onelogv1.Response) Error {
 	outcome := request.FormatOutcome(response.Outcome)
 	if response.Outcome != request.ConditionFailed {
-		return Error{Code: request.FormatCode(response.Error.GetCode()), Message: response.Error.GetMessage(), Outcome: outcome}
+		failure := response.Error
+		return Error{Code: request.FormatCode(failure.GetCode()), Reason: request.FormatReason(failure.GetReason()), Message: failure.GetMessage(), Outcome: outcome}
 	}
 	operation, result := message.Operations[response.FailedIndex], response.Results[0]
 	record := newRecord(result, request.RevealsValue(operation))
@@ -115,10 +122,12 @@ func NewError(message *onelogv1.Request, response *onelogv1.Response) Error {
 		reason = "the key is absent"
 	case operation.Condition == onelogv1.Condition_CONDITION_ABSENT:
 		reason = fmt.Sprintf("the key is present with version %d", result.Version)
-	case operation.Condition == onelogv1.Condition_CONDITION_VERSION:
+	case operation.Condition == onelogv1.Condition_CONDITION_VALUE:
+		reason = fmt.Sprintf("the value at version %d differs from the expected value", result.Version)
+	case operation.Condition == onelogv1.Condition_CONDITION_VERSION && operation.ExpectedVersion != request.UnassignedVersion:
 		reason = fmt.Sprintf("the version is %d, expected %d", result.Version, operation.ExpectedVersion)
 	default:
-		reason = fmt.Sprintf("the value at version %d differs from the expected value", result.Version)
+		reason = fmt.Sprintf("the version is %d, which the condition excludes", result.Version)
 	}
 	if len(message.Operations) > 1 {
 		reason = fmt.Sprintf("operation %d: %s", response.FailedIndex, reason)

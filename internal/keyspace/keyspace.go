@@ -30,6 +30,7 @@ const (
 	KindState Kind = iota
 	KindData
 	KindIdempotency
+	KindSession
 	kindEnd
 )
 
@@ -63,6 +64,9 @@ func GetShard(slot uint16, shardCount uint32) uint32 {
 func AppendKey(buffer []byte, slot uint16, kind Kind, key []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint16(buffer, slot), byte(kind)), key...)
 }
+
+// GetKind returns the kind of an engine key.
+func GetKind(key []byte) Kind { return Kind(key[PrefixSize-1]) }
 
 // Span is the range of engine keys that one shard owns.
 type Span struct {

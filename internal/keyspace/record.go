@@ -10,7 +10,8 @@ import (
 // absent key, and its encoding is empty.
 type Record struct {
 	Version uint64
-	// ExpiresAt is in Unix milliseconds of shard time. 0 means never.
+	// ExpiresAt is a deadline time, or a retention time in an idempotency record: see
+	// package shardtime. 0 means never.
 	ExpiresAt uint64
 	Value     []byte
 }

@@ -4,14 +4,18 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// An entry is a flags byte, the shard time, and a sequence of tagged effects.
+// An entry is a flags byte, the deadline time, and a sequence of tagged effects.
 const (
 	// flagChecksum asks every replica to checksum its state after the entry.
 	flagChecksum byte = 1
+	// flagLag puts a new retention lag after the deadline time, which may then be
+	// lower than the previous one. It needs format version 2.
+	flagLag byte = 2
 
 	tagRecord byte = 1
 	tagResult byte = 2
@@ -34,8 +38,11 @@ type effect struct {
 	lastVersion uint64
 }
 
-func appendEntryHeader(entry []byte, shardTime uint64) []byte {
-	return binary.AppendUvarint(append(entry, 0), shardTime)
+func appendEntryHeader(entry []byte, time *shardtime.Time, setsLag bool) []byte {
+	if !setsLag {
+		return binary.AppendUvarint(append(entry, 0), time.Deadline)
+	}
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(entry, flagLag), time.Deadline), uint64(time.RetentionLag))
 }
 
 // appendRecordEffect also returns the copies of key and record inside the entry.
@@ -65,13 +72,18 @@ type entryReader struct {
 	decoder   wire.Decoder
 	flags     byte
 	shardTime uint64
+	// retentionLag is valid with flagLag.
+	retentionLag int64
 }
 
 func newEntryReader(entry []byte) entryReader {
 	reader := entryReader{decoder: wire.NewDecoder(entry)}
 	reader.flags = reader.decoder.ReadUint8()
 	reader.shardTime = reader.decoder.ReadUvarint()
-	if reader.flags&^flagChecksum != 0 {
+	if reader.flags&flagLag != 0 {
+		reader.retentionLag = int64(reader.decoder.ReadUint64())
+	}
+	if reader.flags&^(flagChecksum|flagLag) != 0 {
 		reader.decoder.Fail()
 	}
 	return reader

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -39,41 +40,53 @@ type sessionKey struct{ clientID, sequence uint64 }
 // overlay: the caller must hold it until the open entry has been applied.
 type Evaluator struct {
 	state *State
+	host  Host
 	// The keys and values of both maps alias entries, which are append-only.
 	overlay        map[string]overlayRecord
 	pendingResults map[sessionKey][]byte
 
 	// entry is the open entry, or nil.
-	entry                  []byte
-	shardTime, lastVersion uint64
+	entry []byte
+	time  shardtime.Time
+	// measuredTime is the retention time at the start of the term plus the monotonic
+	// time since, until measuredAt. Retentions count from it.
+	measuredTime uint64
+	measuredAt   int64
+	// ttlStart is the time of the current request, which may be later than that of the open entry.
+	ttlStart    uint64
+	lastVersion uint64
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
+	// overflowExpiry is the expiry of the session of overflowClientID, proposals included.
+	overflowExpiry uint64
 	// The open entry has the number sealedCount.
 	sealedCount, retiredCount uint64
 }
 
 // NewEvaluator starts a term. state must have applied every earlier entry.
-func NewEvaluator(state *State) *Evaluator {
+func NewEvaluator(state *State, host Host) *Evaluator {
+	state.ObserveTime(host.GetElapsedMilli())
 	return &Evaluator{
 		state:          state,
 		overlay:        map[string]overlayRecord{},
 		pendingResults: map[sessionKey][]byte{},
-		shardTime:      state.shardTime,
+		host:           host,
+		time:           state.time,
+		measuredTime:   state.time.GetRetention(),
+		measuredAt:     state.observedAt,
 		lastVersion:    state.lastVersion,
 		importFence:    state.importFence,
+		overflowExpiry: state.sessions.getOverflowExpiry(),
 	}
 }
 
-// OpenEntry opens an entry at time now, unless one is open.
+// OpenEntry opens an entry at cluster time now, unless one is open.
 func (e *Evaluator) OpenEntry(now uint64) {
 	if e.entry == nil {
-		e.shardTime = max(e.shardTime, now)
-		e.entry = appendEntryHeader(make([]byte, 0, initialEntryCapacity), e.shardTime)
+		setsLag := e.advanceTime(now)
+		e.entry = appendEntryHeader(make([]byte, 0, initialEntryCapacity), &e.time, setsLag)
 	}
 }
-
-// GetEntryTime returns the shard time of the newest entry.
-func (e *Evaluator) GetEntryTime() uint64 { return e.shardTime }
 
 // GetEntrySize returns the size of the open entry, or 0.
 func (e *Evaluator) GetEntrySize() int { return len(e.entry) }
@@ -105,12 +118,14 @@ func (e *Evaluator) RetireEntry(entry []byte) {
 }
 
 // EvaluateRequest adds a request's effects to the open entry and returns its
-// response. It returns nil, and adds nothing, if Task.FetchRecords must run first.
+// response. It returns nil, and adds no effect, if Task.FetchRecords must run first.
 func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *onelogv1.Response {
-	if !e.state.resolveRecords(task, e.overlay, scratch) {
+	if !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
 		return nil
 	}
 	e.OpenEntry(now)
+	e.ttlStart = max(now, e.time.Deadline)
+	clearRewoundRecords(&e.time, task, scratch.records)
 	switch {
 	case task.hasIdempotencyKey():
 		return e.evaluateIdempotent(task, scratch)
@@ -125,7 +140,7 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 	if task.Request.Operations[0].Imported != nil {
 		return e.executeImport(task, scratch)
 	}
-	response := executeOperations(task.Request.Operations, e.shardTime, e.lastVersion, scratch)
+	response := executeOperations(task.Request.Operations, e.time.Deadline, e.ttlStart, e.lastVersion, scratch)
 	for _, change := range scratch.writes {
 		e.lastVersion = max(e.lastVersion, change.record.Version)
 		if change.record.Version == 0 || change.record.ExpiresAt != 0 {
@@ -146,24 +161,16 @@ func (e *Evaluator) addRecord(task *Task, index int, scratch *Scratch) {
 }
 
 func (e *Evaluator) evaluateInSession(task *Task, scratch *Scratch) *onelogv1.Response {
-	identity := task.Request.Session
-	if response := e.checkSession(identity); response != nil {
+	if response, isResolved := e.findSessionResponse(task, scratch); response != nil || !isResolved {
 		return response
 	}
 	response := e.executeRequest(task, scratch)
 	scratch.response = appendResponse(scratch.response[:0], response)
-	e.entry = appendResultEffect(e.entry, &effect{
-		clientID:        identity.ClientId,
-		sequence:        identity.Sequence,
-		firstUnanswered: min(identity.FirstUnanswered, identity.Sequence),
-		expiresAt:       identity.ExpiresAtMs,
-		response:        scratch.response,
-	}, e.shardTime)
-	e.pendingResults[sessionKey{identity.ClientId, identity.Sequence}] = e.entry[len(e.entry)-len(scratch.response):]
+	e.storeSessionResponse(task, scratch)
 	return response
 }
 
-// checkSession returns the response to a request that must not execute, or nil.
+// checkSession is findSessionResponse without session records. For a marker it returns an empty response.
 func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response {
 	if stored, found := e.pendingResults[sessionKey{identity.ClientId, identity.Sequence}]; found {
 		return decodeResponse(stored)
@@ -179,15 +186,11 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 		}
 		shrinksTable = len(current.results) > 0 && identity.FirstUnanswered > current.results[0].sequence
 	}
-	switch {
-	case identity.ExpiresAtMs <= e.shardTime:
-		return NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
-			fmt.Sprintf("session expires_at_ms %d is behind shard time %d", identity.ExpiresAtMs, e.shardTime))
-	case identity.ExpiresAtMs > e.shardTime+maxSessionLifetimeMs:
-		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_INVALID,
-			fmt.Sprintf("session expires_at_ms %d is more than one hour after shard time %d", identity.ExpiresAtMs, e.shardTime))
-	case e.state.sessions.size > maxSessionBytes && !shrinksTable:
-		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED,
+	if response := e.checkSessionExpiry(identity); response != nil {
+		return response
+	}
+	if e.state.sessions.size > maxSessionBytes && !shrinksTable && e.host.GetFormatVersion() < sessionRecordVersion {
+		return NewTransientRefusal(request.ReasonSessionLimit,
 			fmt.Sprintf("the shard's sessions hold %d bytes, the limit is %d", e.state.sessions.size, maxSessionBytes))
 	}
 	return nil
@@ -198,7 +201,10 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
 	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
-	if stored := scratch.records[index]; stored.Version != 0 && !stored.IsExpired(e.shardTime) {
+	for _, stored := range scratch.records[index:] {
+		if isRetained := stored.Version != 0 && !e.time.HasExpired(keyspace.KindIdempotency, stored); !isRetained {
+			continue
+		}
 		if encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:]); matches {
 			if response := decodeResponse(encoded); fitsOperations(response, index) {
 				return response
@@ -213,8 +219,11 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		retention = defaultRetentionMs
 	}
 	scratch.record = keyspace.AppendRecord(scratch.record[:0],
-		keyspace.Record{Version: 1, ExpiresAt: e.shardTime + retention, Value: fingerprint[:]})
+		keyspace.Record{Version: 1, ExpiresAt: e.getMeasuredTime() + retention, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, response)
+	if task.Request.Idempotency.StoreUnderAlternateKey {
+		index++
+	}
 	e.addRecord(task, index, scratch)
 	return response
 }
@@ -229,6 +238,13 @@ func computeFingerprint(operations []*onelogv1.Operation, scratch *Scratch) [fin
 		}
 		for _, field := range [...]uint64{operation.TtlMs, operation.ExpiresAtMs, operation.ExpectedVersion, uint64(operation.Delta)} {
 			data = binary.AppendUvarint(data, field)
+		}
+		// Only the conditions that have a list encode one, so other fingerprints stay valid.
+		if len(operation.ExpectedVersions) > 0 {
+			data = binary.AppendUvarint(data, uint64(len(operation.ExpectedVersions)))
+			for _, version := range operation.ExpectedVersions {
+				data = binary.AppendUvarint(data, version)
+			}
 		}
 		for _, bound := range [...]*int64{operation.Min, operation.Max} {
 			if bound == nil {

@@ -3,9 +3,11 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -48,6 +50,11 @@ func NewRefusal(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 	}
 }
 
+// NewTransientRefusal returns an overloaded or unavailable response with the outcome "not applied".
+func NewTransientRefusal(reason onelogv1.RefusalReason, message string) *onelogv1.Response {
+	return request.NewRefusal(0, request.NewRefusalError(reason, message))
+}
+
 // NewUnknown returns a response with the outcome "unknown".
 func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 	response := NewRefusal(code, message)
@@ -55,10 +62,10 @@ func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 	return response
 }
 
-// executeOperations runs operations on scratch.records at shardTime. It leaves
-// the changes in scratch.writes, with versions from lastVersion+1 on. Unless
-// the outcome is applied, there are none.
-func executeOperations(operations []*onelogv1.Operation, shardTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
+// executeOperations runs operations on scratch.records at shardTime, and counts TTLs
+// from ttlStart. It leaves the changes in scratch.writes, with versions from
+// lastVersion+1 on. Unless the outcome is applied, there are none.
+func executeOperations(operations []*onelogv1.Operation, shardTime, ttlStart, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
 	scratch.writes = scratch.writes[:0]
 	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
 	resultBytes := 0
@@ -74,7 +81,7 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, lastVersion 
 		}
 
 		result := response.Results[index]
-		next, failure := executeOperation(operation, current, shardTime, result)
+		next, failure := executeOperation(operation, current, ttlStart, result)
 		if resultBytes += len(result.Value); resultBytes > maxResultBytes {
 			failure = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE,
 				fmt.Sprintf("the values read are at least %d bytes, the limit is %d", resultBytes, maxResultBytes))
@@ -99,7 +106,7 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, lastVersion 
 // executeOperation returns the key's next record without its version, or the
 // response that ends the request.
 func executeOperation(
-	operation *onelogv1.Operation, current keyspace.Record, shardTime uint64, result *onelogv1.Result,
+	operation *onelogv1.Operation, current keyspace.Record, ttlStart uint64, result *onelogv1.Result,
 ) (keyspace.Record, *onelogv1.Response) {
 	if !checkCondition(operation, current) {
 		failure := newResponse(onelogv1.Outcome_OUTCOME_CONDITION_FAILED, 1)
@@ -113,7 +120,7 @@ func executeOperation(
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
 		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), current.ExpiresAt
 	case onelogv1.OperationType_OPERATION_TYPE_PUT:
-		return newPutRecord(operation, shardTime), nil
+		return newPutRecord(operation, ttlStart), nil
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 		return executeIncrement(operation, current, result)
 	}
@@ -121,10 +128,10 @@ func executeOperation(
 }
 
 // newPutRecord returns the record of a put, without its version.
-func newPutRecord(operation *onelogv1.Operation, shardTime uint64) keyspace.Record {
+func newPutRecord(operation *onelogv1.Operation, ttlStart uint64) keyspace.Record {
 	next := keyspace.Record{Value: operation.Value, ExpiresAt: operation.ExpiresAtMs}
 	if operation.TtlMs != 0 {
-		next.ExpiresAt = shardTime + operation.TtlMs
+		next.ExpiresAt = ttlStart + operation.TtlMs
 	}
 	return next
 }
@@ -139,6 +146,10 @@ func checkCondition(operation *onelogv1.Operation, current keyspace.Record) bool
 		return current.Version == operation.ExpectedVersion
 	case onelogv1.Condition_CONDITION_VALUE:
 		return current.Version != 0 && bytes.Equal(current.Value, operation.ExpectedValue)
+	case onelogv1.Condition_CONDITION_VERSION_IN:
+		return slices.Contains(operation.ExpectedVersions, current.Version)
+	case onelogv1.Condition_CONDITION_VERSION_NOT_IN:
+		return !slices.Contains(operation.ExpectedVersions, current.Version)
 	default:
 		return true
 	}

@@ -23,12 +23,16 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		e.setFence(fence)
 		return response
 	}
-	current, next := scratch.records[0], newPutRecord(operation, e.shardTime)
-	if current.IsExpired(e.shardTime) {
+	current, next := scratch.records[0], newPutRecord(operation, e.ttlStart)
+	kind, isResult := keyspace.KindData, len(imported.IdempotencyKey) > 0
+	if isResult {
+		kind, next.ExpiresAt = keyspace.KindIdempotency, e.convertRetention(next.ExpiresAt)
+	}
+	if e.time.HasExpired(kind, current) {
 		current = keyspace.Record{}
 	}
 	// A caller may already have seen an existing idempotency record.
-	isResult, isEqual := len(imported.IdempotencyKey) > 0, next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value)
+	isEqual := next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value)
 	switch {
 	case current.Version != 0 && (isResult || isEqual && imported.Version <= current.Version):
 		response.Results[0].Version = current.Version
@@ -36,7 +40,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	case isResult:
 		next.Version = imported.Version
 	default:
-		next.Version = e.assignImportedVersion(operation, current.Version)
+		next.Version = e.assignImportedVersion(operation, current.Version, next.ExpiresAt)
 	}
 	response.Results[0].Version = next.Version
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], next)
@@ -44,12 +48,23 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	return response
 }
 
+// convertRetention returns the stored expiry of an idempotency record that expires at deadline.
+// The lag only grows until a rewind, so the record lasts at least until that instant.
+func (e *Evaluator) convertRetention(deadline uint64) uint64 {
+	if deadline <= e.time.Deadline {
+		return min(deadline, e.time.GetRetention())
+	}
+	return e.time.ToRetention(deadline)
+}
+
 // assignImportedVersion returns a version above all that the key has had, and
 // updates the fence for the record's expiry. currentVersion is 0 for an absent key.
-func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, currentVersion uint64) uint64 {
+func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, currentVersion, expiresAt uint64) uint64 {
 	imported := operation.Imported
 	fence, version := e.ensureFence(imported.ImportId), imported.Version
-	if version <= currentVersion || currentVersion == 0 && version <= fence.Version {
+	// A rewind would take a record with an old version for one that expired before it.
+	isRewound := expiresAt > e.time.Deadline && e.time.HasExpired(keyspace.KindData, keyspace.Record{Version: version, ExpiresAt: expiresAt})
+	if isRewound || version <= currentVersion || currentVersion == 0 && version <= fence.Version {
 		version = e.lastVersion + 1
 	}
 	e.lastVersion = max(e.lastVersion, version)

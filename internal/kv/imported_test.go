@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -115,4 +116,20 @@ func TestImportedIdempotencyRecord_IsRefusedWhenItsResponseDoesNotFit(t *testing
 	message.Operations[0].Imported = &onelogv1.Imported{Version: 1, IdempotencyKey: retry.Idempotency.Key}
 	shard.executeRequest(message)
 	requireError(t, shard.executeRequest(retry), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+}
+
+func TestImportedResult_KeepsItsExpiryWhileMeasuredTimeIsAhead(t *testing.T) {
+	const expiresAtMs = 50_000
+	shard := newTestShard(t)
+	shard.executeRequest(buildPut("a", nil, 0))
+	shard.applyAll()
+	shard.steppedMs -= 5
+	message := buildPut("a", []byte("result"), 0)
+	message.Operations[0].Imported, message.Operations[0].ExpiresAtMs = &onelogv1.Imported{Version: 1, IdempotencyKey: []byte("payment")}, expiresAtMs
+	shard.executeRequest(message)
+	shard.flushAll()
+
+	stored, err := keyspace.DecodeRecord(shard.engine[string(newTask(message).appendKey(nil, 0))])
+	require.NoError(t, err)
+	require.EqualValues(t, expiresAtMs, shard.state.time.ToDeadline(stored.ExpiresAt))
 }

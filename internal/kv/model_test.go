@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,9 +25,11 @@ type model struct {
 	lastVersion uint64
 }
 
-func (m *model) executeOperations(operations []*onelogv1.Operation, now uint64) *onelogv1.Response {
+// executeOperations expires records by shardTime. A TTL counts from the request's own
+// time, which is later while an entry stays open.
+func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, requestTime uint64) *onelogv1.Response {
 	records, version := maps.Clone(m.records), m.lastVersion
-	maps.DeleteFunc(records, func(_ string, r modelRecord) bool { return r.expiresAt != 0 && r.expiresAt <= now })
+	maps.DeleteFunc(records, func(_ string, r modelRecord) bool { return r.expiresAt != 0 && r.expiresAt <= shardTime })
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
 	for index, operation := range operations {
 		key := string(operation.Key)
@@ -56,7 +59,7 @@ func (m *model) executeOperations(operations []*onelogv1.Operation, now uint64) 
 			version++
 			next := modelRecord{value: string(operation.Value), version: version}
 			if operation.TtlMs != 0 {
-				next.expiresAt = now + operation.TtlMs
+				next.expiresAt = max(shardTime, requestTime) + operation.TtlMs
 			}
 			records[key], result.Version = next, version
 		case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
@@ -85,7 +88,7 @@ func (m *model) executeOperations(operations []*onelogv1.Operation, now uint64) 
 }
 
 func drawOperation(t *rapid.T, m *model) *onelogv1.Operation {
-	values := rapid.SampledFrom([]string{"", "7", "-3", "text"})
+	values := rapid.SampledFrom([]string{"", "7", "-3", "text", strings.Repeat("too large to cache", 10)})
 	operation := &onelogv1.Operation{
 		Type: onelogv1.OperationType(rapid.IntRange(1, 4).Draw(t, "type")),
 		Key:  fmt.Appendf(nil, "{p}/%d", rapid.IntRange(0, 2).Draw(t, "key")),
@@ -133,7 +136,7 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 				return
 			}
 			if firstResponses[task.Request] == nil || !task.IsWrite() {
-				firstResponses[task.Request] = expected.executeOperations(task.Request.Operations, shard.evaluator.GetEntryTime())
+				firstResponses[task.Request] = expected.executeOperations(task.Request.Operations, shard.evaluator.time.Deadline, shard.now)
 			}
 			requireEqualResponses(t, firstResponses[task.Request], response)
 		}
@@ -162,11 +165,13 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 					evaluate(task)
 				}
 			},
-			"seal":  func(*rapid.T) { shard.sealEntry() },
-			"apply": func(*rapid.T) { shard.applyNext() },
-			"flush": func(*rapid.T) { shard.advanceFlush() },
-			"drain": func(*rapid.T) { shard.flushAll() },
-			"clock": func(t *rapid.T) { shard.now = uint64(int64(shard.now) + rapid.Int64Range(-5, 15).Draw(t, "step")) },
+			// A restart empties the table again.
+			"fill session table": func(*rapid.T) { shard.state.sessions.size += maxSessionTableSize },
+			"seal":               func(*rapid.T) { shard.sealEntry() },
+			"apply":              func(*rapid.T) { shard.applyNext() },
+			"flush":              func(*rapid.T) { shard.advanceFlush() },
+			"drain":              func(*rapid.T) { shard.flushAll() },
+			"clock":              func(t *rapid.T) { shard.now = uint64(int64(shard.now) + rapid.Int64Range(-5, 15).Draw(t, "step")) },
 			"restart": func(*rapid.T) {
 				shard.applyAll()
 				before := shard.state.Export()

@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/memtable"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shardtime"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -30,21 +31,25 @@ const (
 	// Shard time must advance through the log first, or a later leader with a
 	// slower clock could revive the record.
 	ReadNeedsTime
+	// ReadNeedsStep means that a scan has passed only deleted and expired records
+	// so far. ScanRecords must run again on the same view.
+	ReadNeedsStep
 )
 
 // ReadRecords answers a request of gets from the applied state. A stale read
 // expires records by now, and never needs time.
 func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1.Response, ReadStatus) {
-	if !s.resolveRecords(task, nil, scratch) {
+	if !s.resolveRecords(task, nil, &s.time, now, scratch) {
 		return nil, ReadNeedsFetch
 	}
-	readTime := task.getReadTime(s.shardTime, now)
+	clearRewoundRecords(&s.time, task, scratch.records)
+	readTime := task.getReadTime(s.time.Deadline, now)
 	for _, record := range scratch.records {
 		if record.IsExpired(now) && !record.IsExpired(readTime) {
 			return nil, ReadNeedsTime
 		}
 	}
-	return executeOperations(task.Request.Operations, readTime, 0, scratch), ReadDone
+	return executeOperations(task.Request.Operations, readTime, readTime, 0, scratch), ReadDone
 }
 
 func (t *Task) getReadTime(shardTime, now uint64) uint64 {
@@ -73,50 +78,23 @@ func (t *Task) GetScanBounds() (lower, upper []byte) {
 	return lower, upper
 }
 
-func (t *Task) getScanLimit() int { return cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit) }
-
-// CapturePage copies the unflushed records of [lower, upper) that the page of a
-// scan at time now can reach. Its cost depends on the page, not on the memtables.
-func (s *State) CapturePage(task *Task, lower, upper []byte, now uint64) *memtable.Table {
-	page := memtable.New()
-	for _, table := range [...]*memtable.Table{s.active, s.frozen} {
-		if table == nil {
-			break
-		}
-		// Live records that overfill a page end it, whatever the other sources hold.
-		liveCount, liveBytes := 0, 0
-		for key, encoded := range table.Ascend(lower) {
-			if bytes.Compare(key, upper) >= 0 || liveCount > task.getScanLimit() || liveBytes > maxResultBytes {
-				break
-			}
-			if table == s.frozen {
-				if _, isReplaced := s.active.Get(key); isReplaced {
-					continue
-				}
-			}
-			page.Put(key, encoded)
-			if record, err := keyspace.DecodeRecord(encoded); err == nil && record.Version != 0 && !record.IsExpired(max(now, s.shardTime)) {
-				liveCount, liveBytes = liveCount+1, liveBytes+len(key)+len(record.Value)
-			}
-		}
-	}
-	return page
-}
-
-// RecordWalker visits the live records of a key range in order.
+// RecordWalker visits the live records of a key range in order. A step that has
+// passed many dead records returns the key after which the next one continues.
 type RecordWalker interface {
-	Walk(shardTime uint64, visit func(key, record []byte) bool) error
+	WalkStep(shardTime shardtime.Time, visit func(key, record []byte) bool) (lastKey []byte, err error)
 }
 
-// ScanRecords reads one page from a view of GetScanBounds that was taken at
-// shardTime. It runs outside the worker.
-func (t *Task) ScanRecords(view RecordWalker, shardTime, now uint64) (*onelogv1.Response, ReadStatus, error) {
-	limit := t.getScanLimit()
+// ScanRecords reads one page, in one step, from a view of GetScanBounds that was
+// taken at shardTime. It runs outside the worker.
+func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint64) (*onelogv1.Response, ReadStatus, error) {
+	limit := cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit)
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
-	status, pageBytes := ReadDone, 0
+	// The page reserves room for next_start_after.
+	status, pageBytes := ReadDone, request.MaxKeySize
 	var decodeError error
 	var slab resultSlab
-	err := view.Walk(t.getReadTime(shardTime, now), func(key, encoded []byte) bool {
+	shardTime.SetDeadline(t.getReadTime(shardTime.Deadline, now), 0)
+	lastKey, err := view.WalkStep(shardTime, func(key, encoded []byte) bool {
 		var record keyspace.Record
 		if record, decodeError = keyspace.DecodeRecord(encoded); decodeError != nil {
 			return false
@@ -131,13 +109,23 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime, now uint64) (*onelogv1.
 		if response.More = len(response.Results) == limit || pageBytes > maxResultBytes; response.More {
 			return false
 		}
+		count := len(response.Results) + 1
+		size := pageBytes + count*(request.ResultOverhead-resultOverhead)
+		if !t.reserveResults(size, min(size/count*limit, maxCopiedBytes)) {
+			response.Results = nil
+			return false
+		}
 		slab.addResult(response, key[keyspace.PrefixSize:], record, limit)
 		return true
 	})
-	if err == nil {
-		err = decodeError
+	if lastKey != nil {
+		response.More, response.NextStartAfter = true, lastKey[keyspace.PrefixSize:]
+		// Some callers can continue only after a result.
+		if len(response.Results) == 0 && !t.Request.Scan.AllowEmpty {
+			status = ReadNeedsStep
+		}
 	}
-	return response, status, err
+	return response, status, cmp.Or(err, decodeError)
 }
 
 // resultSlab is the unused memory of a page's allocations, which double in size.

@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/memtable"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -18,24 +21,32 @@ type mapEngine map[string][]byte
 
 func (e mapEngine) Get(key []byte) ([]byte, error) { return e[string(key)], nil }
 
-// boundedView is a mapEngine with the bounds of a scan.
+// boundedView is a mapEngine with the bounds of a scan. A step ends at its second dead record.
 type boundedView struct {
 	records      mapEngine
 	lower, upper []byte
 }
 
-func (v boundedView) Walk(shardTime uint64, visit func(key, record []byte) bool) error {
+func (v *boundedView) WalkStep(shardTime shardtime.Time, visit func(key, record []byte) bool) ([]byte, error) {
+	deadCount := 0
 	for _, key := range slices.Sorted(maps.Keys(v.records)) {
 		record, err := keyspace.DecodeRecord(v.records[key])
-		if err != nil {
-			return err
-		}
-		inBounds := key >= string(v.lower) && key < string(v.upper)
-		if inBounds && record.Version != 0 && !record.IsExpired(shardTime) && !visit([]byte(key), v.records[key]) {
-			break
+		switch {
+		case err != nil:
+			return nil, err
+		case key < string(v.lower) || key >= string(v.upper):
+		case record.Version != 0 && !shardTime.HasExpired(keyspace.GetKind([]byte(key)), record):
+			if !visit([]byte(key), v.records[key]) {
+				return nil, nil
+			}
+		default:
+			if deadCount++; deadCount == 2 {
+				v.lower = append([]byte(key), 0)
+				return []byte(key), nil
+			}
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // testShard is a leader whose log, engine and timing the test controls.
@@ -44,7 +55,10 @@ type testShard struct {
 	state     *State
 	evaluator *Evaluator
 	scratch   Scratch
-	now       uint64
+	// now is cluster time. Monotonic time is now minus steppedMs.
+	now           uint64
+	steppedMs     int64
+	formatVersion uint32
 
 	engine                    mapEngine
 	flushedState, frozenState *nodev1.AppliedState
@@ -55,12 +69,16 @@ type testShard struct {
 }
 
 func newTestShard(t require.TestingT) *testShard {
-	s := &testShard{t: t, now: 1000, engine: mapEngine{}, flushedState: &nodev1.AppliedState{}}
+	s := &testShard{t: t, now: 1000, formatVersion: format.CurrentVersion, engine: mapEngine{}, flushedState: &nodev1.AppliedState{}}
 	// Keys that end in an even byte pass the filter even if they are absent.
 	s.scratch.MayContain = func(key []byte) bool { return s.engine[string(key)] != nil || key[len(key)-1]%2 == 0 }
+	s.scratch.Cache = recordcache.New(1)
 	s.restartShard()
 	return s
 }
+
+func (s *testShard) GetElapsedMilli() int64   { return int64(s.now) - s.steppedMs }
+func (s *testShard) GetFormatVersion() uint32 { return s.formatVersion }
 
 func newTask(request *onelogv1.Request) *Task {
 	task := &Task{}
@@ -73,10 +91,13 @@ func (s *testShard) fetchRecords(task *Task) { require.NoError(s.t, task.FetchRe
 // executeRequest evaluates a request without applying it.
 func (s *testShard) executeRequest(request *onelogv1.Request) *onelogv1.Response {
 	task := newTask(request)
-	if response := s.evaluator.EvaluateRequest(task, s.now, &s.scratch); response != nil {
-		return response
+	// The second fetch is for a session record.
+	for range 2 {
+		if response := s.evaluator.EvaluateRequest(task, s.now, &s.scratch); response != nil {
+			return response
+		}
+		s.fetchRecords(task)
 	}
-	s.fetchRecords(task)
 	return s.evaluator.EvaluateRequest(task, s.now, &s.scratch)
 }
 
@@ -111,6 +132,7 @@ func (s *testShard) advanceFlush() {
 		key, value := cursor.GetEntry()
 		s.engine[string(key)] = bytes.Clone(value)
 	}
+	s.scratch.Cache.AddTable(s.state.GetCacheOwner(), s.frozen)
 	s.flushedState, s.flushedCount, s.frozen = s.frozenState, s.frozenCount, nil
 	s.state.DropFrozen()
 }
@@ -133,5 +155,5 @@ func (s *testShard) restartShard() {
 		_, err := s.state.ApplyEntry(entry)
 		require.NoError(s.t, err)
 	}
-	s.frozen, s.appliedCount, s.evaluator = nil, len(s.log), NewEvaluator(s.state)
+	s.frozen, s.appliedCount, s.evaluator = nil, len(s.log), NewEvaluator(s.state, s)
 }

@@ -9,7 +9,9 @@ import (
 	"fmt"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/memtable"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -22,9 +24,14 @@ type State struct {
 	// generation grows when records leave the memtables. A record that was
 	// fetched from the engine in an earlier generation may be stale.
 	generation uint64
+	cacheOwner recordcache.Owner
+	// hasDeletions is set if active has a tombstone.
+	hasDeletions bool
 
-	// shardTime never decreases. Records and sessions expire by it.
-	shardTime uint64
+	time shardtime.Time
+	// observedAt is the argument of the first ObserveTime after the last entry.
+	observedAt     int64
+	isTimeObserved bool
 	// lastVersion is the highest version of any record, deleted ones included.
 	lastVersion uint64
 	// importFence is immutable, or nil.
@@ -41,7 +48,8 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 	return &State{
 		active:      memtable.New(),
 		generation:  1,
-		shardTime:   applied.ShardTimeMs,
+		cacheOwner:  recordcache.NewOwner(),
+		time:        shardtime.FromState(applied),
 		lastVersion: applied.LastVersion,
 		importFence: applied.ImportFence,
 		sessions:    sessions,
@@ -51,12 +59,12 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 // ApplyEntry applies a committed entry, and reports whether it asks for a checksum.
 func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	reader := newEntryReader(entry)
-	s.shardTime = max(s.shardTime, reader.shardTime)
+	s.applyTime(&reader)
 	var next effect
 	for reader.readEffect(&next) {
 		switch next.tag {
 		case tagResult:
-			s.sessions.applyResult(&next, s.shardTime)
+			s.sessions.applyResult(&next, s.time.Deadline)
 			continue
 		case tagFence, tagNoFence:
 			s.importFence, s.lastVersion = next.fence, max(s.lastVersion, next.lastVersion)
@@ -66,17 +74,18 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 		if err != nil || len(next.key) <= keyspace.PrefixSize {
 			return false, fmt.Errorf("decode effect with a key of %d bytes: %w", len(next.key), wire.ErrMalformed)
 		}
-		if keyspace.Kind(next.key[keyspace.PrefixSize-1]) == keyspace.KindData {
+		if keyspace.GetKind(next.key) == keyspace.KindData {
 			s.lastVersion = max(s.lastVersion, record.Version)
 		}
 		s.active.Put(next.key, next.record)
+		s.hasDeletions = s.hasDeletions || len(next.record) == 0
 	}
-	s.sessions.sweepExpired(s.shardTime)
+	s.sessions.sweepExpired(s.time.Deadline)
 	return reader.flags&flagChecksum != 0, reader.getError()
 }
 
-// GetShardTime returns the time of the last applied entry, in Unix milliseconds.
-func (s *State) GetShardTime() uint64 { return s.shardTime }
+// GetShardTime returns the time of the last applied entry.
+func (s *State) GetShardTime() shardtime.Time { return s.time }
 
 // GetMemtableSize returns the bytes that the memtables hold.
 func (s *State) GetMemtableSize() int {
@@ -89,35 +98,36 @@ func (s *State) GetMemtableSize() int {
 // Export returns the fields of the applied state that this package owns.
 func (s *State) Export() *nodev1.AppliedState {
 	return &nodev1.AppliedState{
-		ShardTimeMs: s.shardTime,
-		LastVersion: s.lastVersion,
-		ImportFence: s.importFence,
-		Sessions:    s.sessions.encodeSessions(s.shardTime),
+		ShardTimeMs:    s.time.Deadline,
+		RetentionLagMs: s.time.RetentionLag,
+		Rewinds:        s.time.Rewinds,
+		LastVersion:    s.lastVersion,
+		ImportFence:    s.importFence,
+		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
 	}
 }
 
 // FreezeMemtable starts a new memtable and returns the old one, which stays
 // readable until DropFrozen. At most one table is frozen.
 func (s *State) FreezeMemtable() *memtable.Table {
-	s.frozen, s.active = s.active, s.active.NewSuccessor()
+	s.frozen, s.active, s.hasDeletions = s.active, memtable.New(), false
 	return s.frozen
 }
 
-// DropFrozen releases the frozen memtable once the engine holds its records.
+// HasDeletions reports whether a record was deleted since FreezeMemtable.
+func (s *State) HasDeletions() bool { return s.hasDeletions }
+
+// GetCacheOwner returns the owner of the shard's cached records.
+func (s *State) GetCacheOwner() recordcache.Owner { return s.cacheOwner }
+
+// DropFrozen releases the frozen memtable once the engine and the cache hold its records.
 func (s *State) DropFrozen() {
 	s.frozen = nil
 	s.generation++
 }
 
-// CaptureMemtables returns immutable memtables, newest first, that hold all
-// unflushed records.
-func (s *State) CaptureMemtables() []*memtable.Table {
-	tables := []*memtable.Table{s.active.Clone()}
-	if s.frozen != nil {
-		tables = append(tables, s.frozen)
-	}
-	return tables
-}
+// GetMemtables returns the memtables, newest first. The second may be nil.
+func (s *State) GetMemtables() []*memtable.Table { return []*memtable.Table{s.active, s.frozen} }
 
 func (s *State) findUnflushed(key []byte) ([]byte, bool) {
 	record, found := s.active.Get(key)

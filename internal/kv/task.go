@@ -4,6 +4,9 @@ import (
 	"fmt"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -11,10 +14,12 @@ import (
 // Task is a validated request with the records that were fetched for it.
 type Task struct {
 	Request *onelogv1.Request
+	resultMemory
 	slot    uint16
 	isWrite bool
 
-	// lookups has one element per operation, then one for the idempotency key.
+	// lookups has one element per operation, then one for each form of the idempotency key,
+	// or one for the session record if that is needed.
 	lookups []lookup
 	// inlineLookups backs lookups for the common single operation.
 	inlineLookups [1]lookup
@@ -32,7 +37,9 @@ const (
 
 type lookup struct {
 	status lookupStatus
-	record []byte
+	// hasValue is false if trimRecord has removed the value.
+	hasValue bool
+	record   []byte
 }
 
 // Initialize prepares a zero Task for a request to a shard.
@@ -52,6 +59,9 @@ func (t *Task) Initialize(shard uint32, request *onelogv1.Request) {
 	count := len(request.Operations)
 	if t.hasIdempotencyKey() {
 		count++
+		if len(request.Idempotency.AlternateKey) > 0 {
+			count++
+		}
 	}
 	if t.lookups = t.inlineLookups[:]; count != 1 {
 		t.lookups = make([]lookup, count)
@@ -79,8 +89,12 @@ func (t *Task) hasIdempotencyKey() bool { return t.isWrite && t.Request.Idempote
 func (t *Task) appendKey(buffer []byte, index int) []byte {
 	operations := t.Request.Operations
 	var idempotencyKey []byte
-	if index == len(operations) {
+	if index == len(operations) && t.Request.Idempotency == nil {
+		return t.appendSessionKey(buffer)
+	} else if index == len(operations) {
 		idempotencyKey = t.Request.Idempotency.Key
+	} else if index > len(operations) {
+		idempotencyKey = t.Request.Idempotency.AlternateKey
 	} else if idempotencyKey = operations[index].Imported.GetIdempotencyKey(); len(idempotencyKey) == 0 {
 		return keyspace.AppendKey(buffer, t.slot, keyspace.KindData, operations[index].Key)
 	}
@@ -91,7 +105,7 @@ func (t *Task) appendKey(buffer []byte, index int) []byte {
 
 // needsRecord reports whether the result depends on the record of lookups[index].
 func (t *Task) needsRecord(index int) bool {
-	if index == len(t.Request.Operations) {
+	if index >= len(t.Request.Operations) {
 		return true
 	}
 	operation := t.Request.Operations[index]
@@ -107,9 +121,14 @@ type RecordReader interface {
 
 // FetchRecords reads the records that the last evaluation lacked. It runs
 // outside the worker, on a reader that was created after that evaluation.
-// keyBuffer is scratch space.
+// keyBuffer is scratch space. It pauses when the records grow large, because
+// the next evaluation may need no more.
 func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
-	for index := range t.lookups {
+	size := len(t.Request.Operations) * request.ResultOverhead
+	for _, fetched := range t.lookups {
+		size += len(fetched.record)
+	}
+	for index, pauseSize := 0, max(2*size, maxResultBytes+largeValueSize); index < len(t.lookups) && size <= pauseSize; index++ {
 		if t.lookups[index].status != lookupRequested {
 			continue
 		}
@@ -117,7 +136,14 @@ func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
 		if err != nil {
 			return err
 		}
-		t.lookups[index] = lookup{status: lookupFetched, record: record}
+		storedSize := len(record)
+		record = t.trimRecord(index, record)
+		size += len(record)
+		if !t.reserveResults(size, min(size+len(record)*(len(t.Request.Operations)-1-index), maxCopiedBytes+largeValueSize)) {
+			clear(t.lookups)
+			break
+		}
+		t.lookups[index] = lookup{status: lookupFetched, hasValue: len(record) == storedSize, record: record}
 	}
 	return nil
 }
@@ -126,35 +152,58 @@ func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
 type Scratch struct {
 	// MayContain, if not nil, returns false only for a key that the engine lacks now.
 	MayContain func(key []byte) bool
+	// Cache may be nil.
+	Cache *recordcache.Cache
 
 	key, record, response []byte
+	// cached holds the request's records that came from Cache.
+	cached []byte
 	// records is parallel to Task.lookups.
 	records []keyspace.Record
 	writes  []write
 }
 
-func (s *Scratch) mayContainKey() bool { return s.MayContain == nil || s.MayContain(s.key) }
+// findFlushed returns the record of scratch.key, which no memtable has, for task.lookups[index].
+func (s *State) findFlushed(task *Task, index int, scratch *Scratch) (encoded []byte, isKnown bool) {
+	usesCache := scratch.Cache != nil && keyspace.GetKind(scratch.key) == keyspace.KindData
+	if fetched := &task.lookups[index]; fetched.status == lookupFetched {
+		if usesCache && len(fetched.record) > 0 {
+			scratch.Cache.Add(s.cacheOwner, scratch.key, fetched.record, fetched.hasValue)
+		}
+		return fetched.record, true
+	}
+	if usesCache {
+		extended, hasValue := scratch.Cache.Get(scratch.cached, s.cacheOwner, scratch.key)
+		if start := len(scratch.cached); extended != nil {
+			scratch.cached = extended
+			return extended[start:], hasValue || task.needsOnlyVersion(index, extended[start:])
+		}
+	}
+	return nil, scratch.MayContain != nil && !scratch.MayContain(scratch.key)
+}
 
-// resolveRecords fills scratch.records from the overlay, the memtables and the
-// task's fetched records, in that order. If any is missing, it marks it for
-// FetchRecords and returns false.
-func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, scratch *Scratch) bool {
+// resolveRecords fills scratch.records from the overlay, the memtables, the task's
+// fetched records and the cache, in that order. If any is missing, it marks it for
+// FetchRecords and returns false. It also returns false if the task lacks memory.
+func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, time *shardtime.Time, now uint64, scratch *Scratch) bool {
 	if task.generation != s.generation {
 		task.generation = s.generation
 		clear(task.lookups)
 	}
-	scratch.records = scratch.records[:0]
-	complete := true
+	scratch.records, scratch.cached = scratch.records[:0], scratch.cached[:0]
+	complete, hasEnded, readBytes := true, false, 0
 	for index := range task.lookups {
 		var encoded []byte
-		if task.needsRecord(index) {
+		isOperation := index < len(task.Request.Operations)
+		if hasEnded && isOperation {
+			task.lookups[index] = lookup{}
+		} else if task.needsRecord(index) {
 			scratch.key = task.appendKey(scratch.key[:0], index)
 			if proposed, found := overlay[string(scratch.key)]; found {
 				encoded = proposed.record
 			} else if encoded, found = s.findUnflushed(scratch.key); !found {
-				if encoded = task.lookups[index].record; task.lookups[index].status != lookupFetched && scratch.mayContainKey() {
-					task.lookups[index].status = lookupRequested
-					complete = false
+				if encoded, found = s.findFlushed(task, index, scratch); !found {
+					encoded, task.lookups[index].status, complete = nil, lookupRequested, false
 				}
 			}
 		}
@@ -164,6 +213,9 @@ func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, scr
 			panic(fmt.Sprintf("decode record of %d bytes in slot %d: %v", len(encoded), task.slot, err))
 		}
 		scratch.records = append(scratch.records, record)
+		if len(record.Value) > largeValueSize && isOperation && !mayExpire(record, time, now) {
+			hasEnded = task.endsExecution(index, record, &readBytes)
+		}
 	}
-	return complete
+	return complete && task.reserveResults(task.estimateResults(scratch.records), 0)
 }

@@ -18,10 +18,14 @@ type TCP struct{}
 
 // Listen implements Network.
 func (TCP) Listen(ctx context.Context, address string) (net.Listener, error) {
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return socketListener{listener}, nil
 }
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return newSocket(new(net.Dialer).DialContext(ctx, "tcp", address))
 }

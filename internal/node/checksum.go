@@ -6,18 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// maxChecksumCount bounds the views that wait to be checksummed. A replica
-	// skips a request beyond it, and reports that.
-	maxChecksumCount = 64
-	// checksumStartTimeout bounds the wait for a replica to apply a checksum entry.
-	checksumStartTimeout = 10 * time.Second
-)
+// maxChecksumCount bounds the views that wait to be checksummed. A replica
+// skips a request beyond it, and reports that.
+const maxChecksumCount = 64
 
 type checksumResult struct {
 	index    uint64
@@ -87,7 +84,7 @@ func (c *checksumRegistry) removeWaiter(shard uint32, result *checksumResult) {
 	}
 }
 
-func (w *worker) ComputeChecksum(r *replica.Replica) {
+func (w *worker) ComputeChecksum(r *shard.Shard) {
 	s := w.store
 	result := s.checksums.beginChecksum(s.ctx, r.GetShard(), r.GetAppliedIndex())
 	if result == nil {
@@ -101,10 +98,9 @@ func (w *worker) ComputeChecksum(r *replica.Replica) {
 	compute := func() {
 		defer s.checksums.endChecksum(result)
 		defer source.view.Close()
-		// A checksum reads as much as a snapshot, so it shares that budget.
-		if result.err = s.snapshots.sendSlots.Acquire(result.ctx, 1); result.err == nil {
-			defer s.snapshots.sendSlots.Release(1)
-			result.checksum, err = snapshot.ComputeChecksum(result.ctx, source.state, source.view, s.snapshots.sendRate)
+		if result.err = s.snapshots.checksumSlots.Acquire(result.ctx, 1); result.err == nil {
+			defer s.snapshots.checksumSlots.Release(1)
+			result.checksum, err = snapshot.ComputeChecksum(result.ctx, source.state, source.view, s.snapshots.checksumRate)
 			result.err = s.checkReadError(err)
 		}
 	}
@@ -116,7 +112,7 @@ func (w *worker) ComputeChecksum(r *replica.Replica) {
 
 // waitForChecksum returns the local replica's checksum at an index.
 func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64) (*nodev1.Checksum, error) {
-	deadline := time.Now().Add(checksumStartTimeout)
+	deadline := time.Now().Add(progressTimeout)
 	for {
 		appliedIndex, err := callReplica(ctx, s, shard, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
 		if err != nil {
@@ -132,8 +128,8 @@ func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64)
 			}
 		}
 		if appliedIndex >= index || time.Now().After(deadline) {
-			return nil, fmt.Errorf("%w: shard %d is at index %d and has no checksum at index %d", replica.ErrRefused, shard, appliedIndex, index)
+			return nil, fmt.Errorf("%w: shard %d is at index %d and has no checksum at index %d", consensus.ErrRefused, shard, appliedIndex, index)
 		}
-		time.Sleep(replica.TickInterval / 2)
+		time.Sleep(consensus.TickInterval / 2)
 	}
 }

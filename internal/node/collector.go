@@ -3,15 +3,11 @@ package node
 import (
 	"context"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-// collectTimeout bounds a scrape's wait for the workers.
-const collectTimeout = 2 * time.Second
 
 // writeCauses maps the NodeStatus counters of written bytes to their label.
 var writeCauses = map[string]string{
@@ -27,9 +23,10 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), maxCycleGap)
 	defer cancel()
 	sink := metricSink(output)
+	sink.sendRefusals(&c.node.metrics.refusals)
 	status, err := c.node.getStatus(ctx, true)
 	if err != nil {
 		// The store is closing, or a worker does not respond.
@@ -41,6 +38,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendGauge("cluster_shards", "Shards of the cluster, including the metadata group.", uint64(len(c.node.LoadTopology().GetShards())))
 	sink.sendReplicaGauges(status)
 	sink.sendCounters(status.Counters)
+	sink.sendLoad(status.Load)
 }
 
 type metricSink chan<- prometheus.Metric
@@ -64,6 +62,9 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 	}
 	s.sendGauge("node_id", "The node's ID, or 0 before it has joined.", uint64(status.Node.Id))
 	s.sendGauge("node_problem", "1 if the node is damaged, cannot write, or has no majority of clocks.", countIf(status.Problem != ""))
+	s.sendGauge("node_slow", "1 if the node is much slower than its peers, and therefore yields its leaderships.", countIf(status.SlowReason != ""))
+	clockAheadMs := status.GetWallClockAheadMs()
+	s.sendGauge("wall_clock_deviation_seconds", "Absolute difference between the wall clock and cluster time.", uint64(max(clockAheadMs, -clockAheadMs))/1000)
 	s.sendGauge("topology_version", "Version of the node's copy of the topology.", status.TopologyVersion)
 	s.sendGauge("log_size_bytes", "Size of the log.", status.LogBytes)
 	s.sendGauge("log_retention_budget_bytes", "Configured bound of the log's size.", uint64(config.LogRetentionBudget))
@@ -88,7 +89,7 @@ func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 			maxTimeAheadMs = max(maxTimeAheadMs, replica.TimeAheadMs)
 		}
 		for index, member := range replica.Membership.GetMembers() {
-			if !member.Learner && index < len(replica.MatchIndexes) {
+			if !member.Learner && !member.IsPlaceholder() && index < len(replica.MatchIndexes) {
 				maxLag = max(maxLag, replica.LastIndex-min(replica.LastIndex, replica.MatchIndexes[index]))
 			}
 		}
@@ -107,7 +108,7 @@ func (s metricSink) sendCounters(counters map[string]uint64) {
 	for name, value := range counters {
 		if cause, found := writeCauses[name]; found {
 			s.sendMetric(prometheus.CounterValue, "device_written_bytes_total", "Bytes written to the disk, by cause.", value, prometheus.Labels{"cause": cause})
-		} else if !isLatencyCounter(name) {
+		} else if !isLatencyCounter(name) && name != overloadCounter {
 			s.sendMetric(prometheus.CounterValue, name+"_total", "Total "+strings.ReplaceAll(name, "_", " ")+".", value, nil)
 		}
 	}

@@ -11,10 +11,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/clock"
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
-	"github.com/dorellpay/onelog/internal/logstore"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/storage/marker"
 )
 
 // The defaults suit a production node.
@@ -23,20 +24,31 @@ const (
 	DefaultLogSegmentSize     = logstore.DefaultSegmentSize
 	DefaultLogReplayBudget    = logstore.DefaultReplayBudget
 	DefaultLogRetentionBudget = logstore.DefaultRetentionBudget
-	DefaultSnapshotRate       = 256 << 20
+	DefaultSnapshotRate       = 512 << 20
 
 	minimumSize    = 4 << 10
 	maxWorkerCount = 64
+	// recordCacheDivisor gives the record cache its share of the memory budget.
+	recordCacheDivisor = 8
 )
 
 // Config configures a Node.
 type Config struct {
-	FS disk.FS
+	// ProcessID distinguishes this process from one on a copy of the data directory.
+	ProcessID string
+	FS        disk.FS
 	// Network carries the peer protocol.
 	Network  network.Network
 	Clock    clock.Clock
 	Logger   *slog.Logger
 	Registry prometheus.Registerer
+	// Marker must outlive the process but not the machine's boot. With nil, every
+	// start compares the disk with other voters.
+	Marker *marker.Marker
+	// GetCoreBusyTime, if not nil, returns the process's CPU time per core that it may use.
+	GetCoreBusyTime func() time.Duration
+	// GetMachineBusyTime, if not nil, returns Load.machine_busy_ns.
+	GetMachineBusyTime func() time.Duration
 	// Dial connects to another node's client address.
 	Dial func(address string) (*grpc.ClientConn, error)
 
@@ -50,19 +62,8 @@ type Config struct {
 	LogSegmentSize, LogReplayBudget, LogRetentionBudget int64
 	SnapshotRate                                        int64
 	WorkerCount                                         int
-
-	// MaxCyclePause lets a busy worker hold its output during a sync and pause
-	// between cycles, so that each cycle carries more. With 45 nodes on 32 cores,
-	// holding raises saturation by an eighth and a pause of 8 ms by about a third.
-	// It is off by default, because with cores to spare holding adds 60% to the
-	// median latency. Set it when nodes compete for cores. See journal/group-commit.md.
-	MaxCyclePause time.Duration
-	// SpareSyncDelay lets the replicas that a majority does not need sync less
-	// often. 10 ms saves 30 to 40% of the log's padding. It is off by default,
-	// because a commit then waits for the slowest of three disks rather than the
-	// third of five. Set it when wear matters more than a millisecond. See
-	// journal/group-commit.md.
-	SpareSyncDelay time.Duration
+	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
+	MaxOpenTableCount int
 
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.
 	// Only fault tests set it.
@@ -73,6 +74,7 @@ type Config struct {
 
 // resolveDefaults fills the unset sizes so that they fit the ones that are set.
 func (c *Config) resolveDefaults() error {
+	c.Marker = cmp.Or(c.Marker, new(marker.Marker))
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, DefaultMemoryBudget)
 	c.MemtableBudget = cmp.Or(c.MemtableBudget, c.MemoryBudget/5)
 	c.LogRetentionBudget = cmp.Or(c.LogRetentionBudget, max(DefaultLogRetentionBudget, c.LogReplayBudget))
@@ -98,17 +100,14 @@ func (c *Config) resolveDefaults() error {
 	if c.WorkerCount < 1 || c.WorkerCount > maxWorkerCount {
 		return fmt.Errorf("workers is %d, expected 1 to %d", c.WorkerCount, maxWorkerCount)
 	}
-	if min(c.MaxCyclePause, c.SpareSyncDelay) < 0 || max(c.MaxCyclePause, c.SpareSyncDelay) > maxPacingDelay {
-		return fmt.Errorf("max-cycle-pause is %v and spare-sync-delay is %v, expected 0 to %v", c.MaxCyclePause, c.SpareSyncDelay, maxPacingDelay)
-	}
 	// Unflushed entries cannot leave the log, so retention covers them.
 	c.LogReplayBudget = min(c.LogReplayBudget, c.LogRetentionBudget)
 	return nil
 }
 
-// getCacheSize returns the block cache's share of the memory budget. The rest
-// is for memtables, queues and the garbage collector.
-func (c *Config) getCacheSize() int64 { return c.MemoryBudget / 4 }
+// GetCacheSize returns the block cache's share of the memory budget. The rest
+// is for the record cache, memtables, clients, queues and the garbage collector.
+func (c *Config) GetCacheSize() int64 { return c.MemoryBudget / 6 }
 
 // getQueueLimit returns the bound of each kind of queued bytes: admitted
 // requests, received messages, and appends that are not durable.

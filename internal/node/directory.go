@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -22,6 +22,8 @@ const (
 	// discardName exists while a store is being created or erased. A start that
 	// finds it deletes the store, which makes both steps atomic.
 	discardName = "discard"
+	// preparedJoinName holds the request of PrepareJoin until the store first runs.
+	preparedJoinName = "join"
 
 	fileFormatVersion = 1
 )
@@ -108,16 +110,6 @@ func (d directory) loadIdentity() (*nodev1.Identity, error) {
 		}
 	}
 	return nil, nil
-}
-
-func (d directory) loadTopology() (*nodev1.Topology, error) {
-	topology := &nodev1.Topology{}
-	if err := d.readMessage(topologyName, topology); errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", err, disk.ErrCorrupt)
-	} else if err != nil {
-		return nil, err
-	}
-	return topology, nil
 }
 
 // checkDamage returns disk.ErrCorrupt if an earlier process found damage.

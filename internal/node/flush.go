@@ -7,12 +7,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/priority"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/recordcache"
 )
 
 const (
 	// phaseCount is the number of groups of shards that take turns to flush.
 	phaseCount = 32
+	// maxDelayedPhaseCount keeps a delayed turn within three quarters of the replay budget.
+	maxDelayedPhaseCount = 4
 	// maxFlushCount bounds the shards of one ingestion.
 	maxFlushCount = 32
 	// maxParallelFlushCount bounds the concurrent ingestions of a worker whose flushes have fallen behind.
@@ -57,6 +61,8 @@ type flusher struct {
 	totalTrigger, totalLimit, shardTrigger, shardLimit usage
 	// phaseBytes is the log growth between two turns, and phase the last turn.
 	phaseBytes, phase uint64
+	// logBytes is the log's growth so far, of which delayedBytes do not count for the turns yet.
+	logBytes, delayedBytes uint64
 
 	running, hasLargeShard bool
 	retryTime              int64
@@ -94,12 +100,23 @@ func (f *flusher) isUrgent() bool {
 	return !f.running && (f.hasLargeShard || f.total.exceeds(f.totalTrigger))
 }
 
+// computePhase stops the turns while the disk is congested. They then catch up at 1.25 times their rate.
+func (f *flusher) computePhase(logBytes uint64, isCongested bool) uint64 {
+	if growth := logBytes - f.logBytes; isCongested {
+		f.delayedBytes = min(f.delayedBytes+growth, maxDelayedPhaseCount*f.phaseBytes)
+	} else {
+		f.delayedBytes -= min(f.delayedBytes, growth/4)
+	}
+	f.logBytes = logBytes
+	return (logBytes - f.delayedBytes) / f.phaseBytes
+}
+
 // selectFlushes returns the replicas to flush now. pinning are the shards whose
 // entries the log wants to drop.
 func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 	f, s := &w.flusher, w.store
 	stats := s.log.GetStats()
-	phase := (stats.PayloadBytes + stats.PaddingBytes) / f.phaseBytes
+	phase := f.computePhase(stats.PayloadBytes+stats.PaddingBytes, s.congestion.GetRemainingTime() > 0)
 	// The node ID keeps the replicas of one shard from flushing together.
 	firstPhase, turnCount := f.phase+1+uint64(s.identity.NodeId)*7, phase-f.phase
 	f.phase, f.hasLargeShard = phase, false
@@ -146,33 +163,43 @@ func (w *worker) startFlush(pinning []uint32) {
 		return
 	}
 	done := make(chan struct{})
-	requests := make([]engine.FlushRequest, len(selected))
+	requests, owners := make([]engine.FlushRequest, len(selected)), make([]recordcache.Owner, len(selected))
 	for index, hosted := range selected {
 		state := &hosted.flush
 		if state.request == nil {
 			state.request = &engine.FlushRequest{Span: hosted.span, State: hosted.ExportState(), Table: hosted.GetState().FreezeMemtable()}
 			state.frozenBytes = hosted.GetAppliedBytes()
 		}
-		requests[index], state.done = *state.request, done
+		requests[index], owners[index], state.done = *state.request, hosted.GetState().GetCacheOwner(), done
 	}
 	f.running = true
 	// An entry can be applied before the local log has it. The tables must not get ahead of the log.
 	ticket := w.submitBatch()
 	s.startJob(func() {
 		defer close(done)
-		err := s.writeTables(s.ctx, ticket, requests)
+		err := s.writeTables(s.ctx, ticket, requests, owners)
 		w.post(func() { w.finishFlush(selected, err) })
 	})
 }
 
-func (s *store) writeTables(ctx context.Context, ticket uint64, requests []engine.FlushRequest) error {
+func (s *store) writeTables(ctx context.Context, ticket uint64, requests []engine.FlushRequest, owners []recordcache.Owner) error {
 	if err := s.log.WaitDurable(ctx, ticket); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(maxParallelFlushCount)
-	for batch := range slices.Chunk(requests, maxFlushCount) {
-		group.Go(func() error { return s.checkReadError(s.engine.Flush(ctx, batch)) })
+	for start := 0; start < len(requests); start += maxFlushCount {
+		batch := requests[start:min(start+maxFlushCount, len(requests))]
+		group.Go(func() error {
+			if hasSmallRecords(batch) {
+				priority.LowerPermanently()
+			}
+			err := s.engine.Flush(ctx, batch)
+			for index := 0; err == nil && index < len(batch); index++ {
+				s.records.AddTable(owners[start+index], batch[index].Table)
+			}
+			return s.checkReadError(err)
+		})
 	}
 	return group.Wait()
 }

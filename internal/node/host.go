@@ -2,19 +2,18 @@ package node
 
 import (
 	"errors"
+	"math/rand/v2"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/replica"
-	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
-	// maxUnsentBytes ends a link's batch before the cycle does.
-	maxUnsentBytes = 256 << 10
 	// loadBytes is the size of one read of entries for a lagging follower.
 	loadBytes = 512 << 10
 	// maxLoadCount bounds a worker's concurrent reads of entries.
@@ -23,82 +22,51 @@ const (
 	throttledPercent, fullPercent = 100, 125
 )
 
-// link collects a worker's messages for one peer.
-type link struct {
-	*transport.Peer
-	worker   *worker
-	messages []byte
-}
+// The methods below, and those in reader.go, snapshot_send.go and checksum.go, implement shard.Host.
 
-// SendMessage implements replica.Link.
-func (l *link) SendMessage(message *wire.Message) {
-	if len(l.messages) == 0 {
-		l.worker.unsent = append(l.worker.unsent, l)
-	}
-	if l.messages = wire.AppendMessage(l.messages, message); len(l.messages) > maxUnsentBytes {
-		l.flushMessages()
-	}
-}
-
-func (l *link) flushMessages() {
-	if len(l.messages) > 0 {
-		l.SendMessages(l.messages)
-	}
-	if l.messages = l.messages[:0]; cap(l.messages) > 4*maxUnsentBytes {
-		l.messages = nil
-	}
-}
-
-func (w *worker) getLink(nodeID uint32) *link {
-	if missing := int(nodeID) + 1 - len(w.links); missing > 0 {
-		w.links = append(w.links, make([]*link, missing)...)
-	}
-	if w.links[nodeID] == nil {
-		w.links[nodeID] = &link{Peer: w.store.transport.GetPeer(nodeID), worker: w}
-	}
-	return w.links[nodeID]
-}
-
-// The methods below, and those in reader.go, snapshot_send.go and checksum.go, implement replica.Host.
-
-func (w *worker) GetLink(nodeID uint32) replica.Link { return w.getLink(nodeID) }
+func (w *worker) GetLink(nodeID uint32) consensus.Link { return w.getLink(nodeID) }
 
 func (w *worker) GetElapsedMilli() int64 { return w.now }
 
-func (w *worker) GetClockOffset() int64 {
-	return w.store.config.Clock.GetUnixMilli() - w.store.transport.GetElapsedMilli()
-}
-
-func (w *worker) GetMedianClockOffset() (int64, bool) {
-	return w.store.transport.GetMedianClockOffset()
-}
+func (w *worker) GetRandom() uint64 { return rand.Uint64() }
 
 func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
 
-func (w *worker) IsThrottled(r *replica.Replica) bool {
-	return w.store.logStalled.Load() || w.store.log.GetFlushLag() != logstore.FlushLagNone || w.exceedsLimits(r, throttledPercent)
+func (w *worker) IsLightlyLoaded() bool { return w.isLightlyLoaded.Load() }
+
+func (w *worker) IsThrottled(r *consensus.Group) bool {
+	_, isLow := w.getLogRoom()
+	return isLow || w.store.logStalled.Load() || w.store.log.GetFlushLag() != logstore.FlushLagNone || w.exceedsLimits(r, throttledPercent)
 }
 
-func (w *worker) IsFull(r *replica.Replica) bool {
-	return w.store.log.GetFlushLag() == logstore.FlushLagFull || w.exceedsLimits(r, fullPercent)
+func (w *worker) IsFull(r *consensus.Group) bool {
+	return w.GetLogRoom() <= 0 || w.store.log.GetFlushLag() == logstore.FlushLagFull || w.exceedsLimits(r, fullPercent)
 }
 
-func (w *worker) exceedsLimits(r *replica.Replica, percent int64) bool {
+func (w *worker) GetLogRoom() int64 {
+	room, _ := w.getLogRoom()
+	return room / int64(len(w.store.workers))
+}
+
+// getLogRoom assumes that the other workers, whose batches it cannot see, append as much.
+func (w *worker) getLogRoom() (room int64, isLow bool) {
+	return w.store.log.GetRoom(w.batch.GetSize() * int64(len(w.store.workers)))
+}
+
+func (w *worker) exceedsLimits(r *consensus.Group, percent int64) bool {
 	hosted := w.shards[r.GetShard()]
 	return (hosted != nil && w.flusher.isOverLimit(hosted, percent)) || 100*w.store.log.GetPendingBytes() > percent*int64(w.queueLimit)
 }
 
 func (w *worker) AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry) {
 	w.batch.Append(shard, state, entries)
-	w.pacer.needsSync = w.pacer.needsSync || !w.shards[shard].isSpare
 }
 
-func (w *worker) HoldResponse(r *replica.Replica, response wire.Message) {
+func (w *worker) HoldResponse(r *consensus.Group, response wire.Message) {
 	w.held = append(w.held, heldResponse{replica: r, response: response})
-	w.pacer.needsSync = w.pacer.needsSync || !replica.IsAcknowledgement(&response)
 }
 
-func (w *worker) LoadEntries(r *replica.Replica, low, high uint64) {
+func (w *worker) LoadEntries(r *consensus.Group, low, high uint64) {
 	s := w.store
 	s.startJob(func() {
 		if w.loadSlots.Acquire(s.ctx, 1) != nil {
@@ -116,15 +84,15 @@ func (w *worker) LoadEntries(r *replica.Replica, low, high uint64) {
 	})
 }
 
-func (w *worker) Reply(task *replica.Task, response *onelogv1.Response) {
-	if task.Trace != nil {
-		w.store.node.metrics.observeTrace(task, response)
+func (w *worker) Reply(task *shard.Task, response *onelogv1.Response) {
+	if task.Trace != nil && w.store.node.metrics.observeTrace(task, response) {
+		w.store.monitor.observeTrace(w.index, task)
 	}
 	if task.Request.Scan != nil {
 		w.store.scanCount.Add(-1)
 	}
-	if response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
-		w.store.node.metrics.refusedCount.Add(1)
+	if response.Error != nil {
+		w.store.node.CountRefusal(response.Error.Reason)
 	}
 	w.replies = append(w.replies, reply{task, response})
 }

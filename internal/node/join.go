@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/replica"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -27,35 +28,57 @@ func (n *Node) requestReload(identity *nodev1.Identity) {
 }
 
 func checkTopology(topology *nodev1.Topology) error {
+	if version := format.GetVersion(topology); version > format.CurrentVersion {
+		return fmt.Errorf("%w: the cluster has format version %d, but this release supports up to %d", consensus.ErrRefused, version, format.CurrentVersion)
+	}
 	if count := len(topology.GetShards()); count < 2 || count > int(keyspace.MaxShardCount)+1 {
-		return fmt.Errorf("%w: the topology has %d data shards, expected 1 to %d", replica.ErrRefused, count-1, keyspace.MaxShardCount)
+		return fmt.Errorf("%w: the topology has %d data shards, expected 1 to %d", consensus.ErrRefused, count-1, keyspace.MaxShardCount)
 	}
 	for shard, placement := range topology.Shards {
 		if len(placement.GetNodeIds()) == 0 {
-			return fmt.Errorf("%w: the topology places shard %d on no node", replica.ErrRefused, shard)
+			return fmt.Errorf("%w: the topology places shard %d on no node", consensus.ErrRefused, shard)
 		}
 	}
 	return nil
 }
 
-// Join returns once the new store is open.
-func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev1.Empty, error) {
-	n, topology := v.node, request.Topology
-	identity := &nodev1.Identity{
+func getJoinIdentity(request *nodev1.JoinRequest) *nodev1.Identity {
+	topology := request.Topology
+	return &nodev1.Identity{
 		ClusterId: topology.GetClusterId(), ClusterName: topology.GetClusterName(),
 		NodeId: request.NodeId, StoreId: findDescriptor(topology, request.NodeId).GetStoreId(),
 	}
+}
+
+// checkJoin returns an error unless the node can execute request, or has done so.
+func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined bool, err error) {
+	identity := getJoinIdentity(request)
+	switch err := checkTopology(request.Topology); {
+	case err != nil:
+		return false, err
+	case current.identity.EqualVT(identity):
+		return true, nil
+	case current.state != nodev1.NodeStatus_STATE_EMPTY || identity.StoreId != current.identity.StoreId:
+		return false, fmt.Errorf("%w: join names store %016x, but the node has store %016x in state %s",
+			consensus.ErrRefused, identity.StoreId, current.identity.StoreId, current.state)
+	case identity.ClusterName != n.config.ClusterName:
+		return false, fmt.Errorf("%w: cluster name %q, but this node has cluster-name %q", consensus.ErrRefused, identity.ClusterName, n.config.ClusterName)
+	}
+	return false, nil
+}
+
+// Join returns once the new store is open.
+func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev1.Empty, error) {
+	n, identity := v.node, getJoinIdentity(request)
 	result, err := n.changeDirectory(ctx, func(current *phase) error {
-		switch err := checkTopology(topology); {
-		case err != nil:
+		if hasJoined, err := n.checkJoin(current, request); err != nil || hasJoined {
 			return err
-		case current.identity.EqualVT(identity):
-			return nil
-		case current.state != nodev1.NodeStatus_STATE_EMPTY || identity.StoreId != current.identity.StoreId:
-			return fmt.Errorf("%w: join names store %016x, but the node has store %016x in state %s",
-				replica.ErrRefused, identity.StoreId, current.identity.StoreId, current.state)
-		case identity.ClusterName != n.config.ClusterName:
-			return fmt.Errorf("%w: cluster name %q, but this node has cluster-name %q", replica.ErrRefused, identity.ClusterName, n.config.ClusterName)
+		}
+		if prepared, err := n.directory.loadPreparedJoin(); err != nil {
+			return err
+		} else if prepared != nil && getJoinIdentity(prepared).EqualVT(identity) {
+			// Only the first topology names the voters that the other nodes wait for.
+			request = prepared
 		}
 		n.config.Logger.Info("joining the cluster", "node_id", identity.NodeId, "cluster_name", identity.ClusterName)
 		if err := n.createStore(context.WithoutCancel(ctx), identity, request); err != nil {
@@ -73,34 +96,44 @@ func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev
 }
 
 func (v *service) SetTopology(ctx context.Context, topology *nodev1.Topology) (*nodev1.Empty, error) {
-	n := v.node
-	return n.changeDirectory(ctx, func(current *phase) error {
-		s, previous := current.store, n.LoadTopology()
-		switch err := checkTopology(topology); {
-		case err != nil:
-			return err
-		case s == nil:
+	return v.node.changeDirectory(ctx, func(current *phase) error {
+		if current.store == nil {
 			return fmt.Errorf("the node has no open store: its state is %s", current.state)
-		case topology.ClusterId != previous.ClusterId || len(topology.Shards) != len(previous.Shards):
-			return fmt.Errorf("%w: the topology is for cluster %016x, but this is cluster %016x", replica.ErrRefused, topology.ClusterId, previous.ClusterId)
-		case topology.Version <= previous.Version:
-			return nil
 		}
-		if own := findDescriptor(topology, s.identity.NodeId); own != nil && own.StoreId != s.identity.StoreId {
-			s.reportDamage(fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", s.identity.StoreId, own.Id, own.StoreId))
-			return nil
-		}
-		if err := n.directory.writeMessage(topologyName, topology); err != nil {
-			return err
-		}
-		n.topology.Store(topology)
-		s.postToAll((*worker).applyTopology)
-		return nil
+		return current.store.replaceTopology(topology)
 	})
 }
 
-func (v *service) GetTopology(context.Context, *nodev1.Empty) (*nodev1.Topology, error) {
+// replaceTopology ignores a topology that is not newer. The caller holds directoryLock.
+func (s *store) replaceTopology(topology *nodev1.Topology) error {
+	n := s.node
+	previous := n.LoadTopology()
+	switch err := checkTopology(topology); {
+	case err != nil:
+		return err
+	case topology.ClusterId != previous.ClusterId || len(topology.Shards) != len(previous.Shards):
+		return fmt.Errorf("%w: the topology is for cluster %016x, but this is cluster %016x", consensus.ErrRefused, topology.ClusterId, previous.ClusterId)
+	case topology.Version <= previous.Version:
+		return nil
+	}
+	if err := checkStoreIsCurrent(topology, s.identity); err != nil {
+		s.reportDamage(err)
+		return nil
+	}
+	if err := n.directory.writeTopology(topology); err != nil {
+		return err
+	}
+	n.topology.Store(topology)
+	s.postToAll((*worker).applyTopology)
+	return nil
+}
+
+func (v *service) GetTopology(ctx context.Context, _ *nodev1.Empty) (*nodev1.Topology, error) {
+	if err := v.node.checkEndpoint(ctx); err != nil {
+		return nil, convertError(err)
+	}
 	if topology := v.node.LoadTopology(); topology != nil {
+		v.node.SetProcessHeader(ctx, topology)
 		return topology, nil
 	}
 	return nil, convertError(errors.New("the node has not joined a cluster"))
@@ -111,7 +144,7 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 	return n.changeDirectory(ctx, func(current *phase) error {
 		if current.state != nodev1.NodeStatus_STATE_DAMAGED || request.StoreId != current.identity.StoreId {
 			return fmt.Errorf("%w: erase names store %016x, but the node has store %016x in state %s",
-				replica.ErrRefused, request.StoreId, current.identity.StoreId, current.state)
+				consensus.ErrRefused, request.StoreId, current.identity.StoreId, current.state)
 		}
 		n.config.Logger.Info("erasing the damaged store")
 		// Without its log the store cannot run again, and the marker gets room on a full disk.

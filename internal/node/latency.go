@@ -11,7 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/shard"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -36,8 +36,8 @@ var LatencyBounds = func() (bounds []time.Duration) {
 	return bounds
 }()
 
-var stageNames = [replica.StageCount]string{
-	replica.StageQueue: "queue", replica.StageEngineRead: "engine_read", replica.StageCommit: "commit", replica.StageReadConfirmation: "read_confirmation",
+var stageNames = [shard.StageCount]string{
+	shard.StageQueue: "queue", shard.StageEngineRead: "engine_read", shard.StageCommit: "commit", shard.StageReadConfirmation: "read_confirmation",
 }
 
 // FormatLatencyCounter returns the name of the NodeStatus counter of one bucket.
@@ -60,7 +60,7 @@ func getLatencyBuckets() []float64 {
 
 // requestLatency holds the histograms of reads or of writes.
 type requestLatency struct {
-	stages [replica.StageCount]prometheus.Observer
+	stages [shard.StageCount]prometheus.Observer
 	total  prometheus.Histogram
 }
 
@@ -81,16 +81,16 @@ func newRequestLatencies(factory promauto.Factory) (write, read requestLatency) 
 }
 
 // startTraces gives each task a trace with probability 1/traceInterval, for any batch size.
-func startTraces(tasks []replica.Task) {
+func startTraces(tasks []shard.Task) {
 	for index := rand.N(traceInterval); index < len(tasks); index += traceInterval {
-		tasks[index].Trace = replica.NewTrace()
+		tasks[index].Trace = shard.NewTrace()
 	}
 }
 
 // observeTrace ignores refusals, which would make an overloaded node look fast.
-func (m *metrics) observeTrace(task *replica.Task, response *onelogv1.Response) {
+func (m *metrics) observeTrace(task *shard.Task, response *onelogv1.Response) (isObserved bool) {
 	if response.Error != nil || task.Shard == keyspace.MetadataShard {
-		return
+		return false
 	}
 	latency := &m.readLatency
 	if task.IsWrite() {
@@ -105,6 +105,7 @@ func (m *metrics) observeTrace(task *replica.Task, response *onelogv1.Response) 
 		}
 	}
 	latency.total.Observe(total.Seconds())
+	return true
 }
 
 // addLatencyCounters adds the buckets that are not empty.

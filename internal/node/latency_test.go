@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/shard"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -13,7 +13,7 @@ import (
 func BenchmarkTraces(b *testing.B) {
 	m, err := newMetrics(&Node{})
 	require.NoError(b, err)
-	tasks, response := make([]replica.Task, 8), &onelogv1.Response{}
+	tasks, response := make([]shard.Task, 8), &onelogv1.Response{}
 	for index := range tasks {
 		tasks[index].Shard = 1
 	}

@@ -10,10 +10,11 @@ import (
 
 // metrics are the counters that outlive a store.
 type metrics struct {
-	electionCount, transferCount, refusedCount atomic.Uint64
-	membershipChangeCount, erasedCount         atomic.Uint64
-	snapshotSentCount, snapshotInstalledCount  atomic.Uint64
-	snapshotSentBytes, snapshotReceivedBytes   atomic.Uint64
+	electionCount, transferCount              atomic.Uint64
+	membershipChangeCount, erasedCount        atomic.Uint64
+	snapshotSentCount, snapshotInstalledCount atomic.Uint64
+	snapshotSentBytes, snapshotReceivedBytes  atomic.Uint64
+	refusals                                  refusalCounts
 
 	syncDuration, syncBatchSize prometheus.Histogram
 	writeLatency, readLatency   requestLatency
@@ -45,7 +46,7 @@ func (m *metrics) collectCounters() map[string]uint64 {
 	counters := map[string]uint64{
 		"elections":               m.electionCount.Load(),
 		"leadership_transfers":    m.transferCount.Load(),
-		"refused_requests":        m.refusedCount.Load(),
+		overloadCounter:           m.refusals.sumOverloads(),
 		"membership_changes":      m.membershipChangeCount.Load(),
 		"replicas_erased":         m.erasedCount.Load(),
 		"snapshots_sent":          m.snapshotSentCount.Load(),

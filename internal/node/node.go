@@ -19,7 +19,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dorellpay/onelog/internal/disk"
+	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -31,6 +32,8 @@ type phase struct {
 	// store is not nil while the node is active or stopping.
 	store   *store
 	problem string
+	// isStoreIDFromDisk is set if an empty node has read its store ID from a prepared join.
+	isStoreIDFromDisk bool
 }
 
 // Node is one member of a cluster.
@@ -39,13 +42,20 @@ type Node struct {
 	directory directory
 	lock      io.Closer
 	metrics   *metrics
+	// checkedCallers maps a registered client address to the ID of the process that last answered there.
+	checkedCallers sync.Map
 
 	phase    atomic.Pointer[phase]
 	topology atomic.Pointer[nodev1.Topology]
+	// isAddressOwn is set while this process answers at the registered address, and isAddressTaken while another does.
+	isAddressConfirmed, isAddressOwn, isAddressTaken atomic.Bool
+	// detachedTopology routes to this process, if it is a cluster's only node and has not reached itself.
+	detachedTopology atomic.Pointer[nodev1.Topology]
 	// directoryLock serializes the changes of the identity, the topology and the phase.
 	directoryLock *semaphore.Weighted
 	// reload tells Run that Join or EraseStore has changed the directory.
-	reload chan struct{}
+	reload           chan struct{}
+	drainConnections func()
 }
 
 // New locks the data directory, and checks that it belongs to the configured cluster.
@@ -55,9 +65,11 @@ func New(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, directory: directory{config.FS, config.DataDirectory},
-		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1),
+		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), drainConnections: func() {},
 	}
 	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
+	// A node that advertises no address serves only its own process.
+	n.isAddressConfirmed.Store(config.ClientAddress == "")
 	if err := disk.MakeDirectory(config.FS, config.DataDirectory); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
@@ -122,7 +134,11 @@ func (n *Node) runDirectory(ctx context.Context) error {
 		return err
 	default:
 		n.config.Logger.Info("the data directory is empty; waiting to be added to a cluster")
-		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_EMPTY, identity: identity})
+		empty, err := n.directory.createEmptyPhase()
+		if err != nil {
+			return err
+		}
+		n.setPhase(empty)
 	}
 	select {
 	case <-n.reload:
@@ -134,6 +150,9 @@ func (n *Node) runDirectory(ctx context.Context) error {
 // runStore returns nil only when ctx has ended.
 func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
+	if err := n.directory.discardPreparedJoin(); err != nil {
+		return err
+	}
 	topology, err := n.directory.loadTopology()
 	if err != nil {
 		return err
@@ -151,6 +170,7 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	case <-ctx.Done():
 		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STOPPING, identity: identity, store: s})
 		s.handOverLeadership()
+		n.drainConnections()
 	case <-s.ctx.Done():
 	}
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
@@ -187,26 +207,30 @@ func (n *Node) LoadTopology() *nodev1.Topology { return n.topology.Load() }
 // GetNodeID returns the node's ID, or 0 before it has joined.
 func (n *Node) GetNodeID() uint32 { return n.phase.Load().identity.NodeId }
 
-// GetClusterTime returns the median of the known clocks, in Unix milliseconds.
-func (n *Node) GetClusterTime() uint64 {
-	if s := n.phase.Load().store; s != nil {
-		offset, _ := s.transport.GetMedianClockOffset()
-		return uint64(s.transport.GetElapsedMilli() + offset)
-	}
-	return uint64(n.config.Clock.GetUnixMilli())
-}
-
 // IsReady reports whether every replica that the node should host has caught up.
 func (n *Node) IsReady() bool {
 	current := n.phase.Load()
-	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady()
+	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && n.LoadRoutingTopology() != nil
 }
 
 // IsMetadataLeader reports whether this node leads the metadata group.
 func (n *Node) IsMetadataLeader() bool {
 	s := n.phase.Load().store
-	return s != nil && s.leadsMetadata.Load()
+	return s != nil && s.leadsMetadata.Load() && n.isAddressConfirmed.Load()
 }
+
+// SelectLoop returns the loop for a new client connection, or nil while the store is closed.
+// The loop and its connections end with the store.
+func (n *Node) SelectLoop() *eventloop.Loop {
+	s := n.phase.Load().store
+	if s == nil {
+		return nil
+	}
+	return s.selectLoop()
+}
+
+// SetDrain names what a graceful stop calls before it ends the loops. It must precede Run.
+func (n *Node) SetDrain(drainConnections func()) { n.drainConnections = drainConnections }
 
 // GetService returns the node's control interface.
 func (n *Node) GetService() nodev1.NodeServer { return &service{node: n} }

@@ -4,11 +4,12 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"time"
 
-	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/replica"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 )
 
 type readItem struct {
-	replica *replica.Replica
-	task    *replica.Task
+	replica *shard.Shard
+	task    *shard.Task
 }
 
 // readJob is a batch of point lookups, or one scan with its view.
@@ -40,14 +41,14 @@ func (j *readJob) closeView() {
 	}
 }
 
-func (w *worker) FetchRecords(r *replica.Replica, task *replica.Task) {
+func (w *worker) FetchRecords(r *shard.Shard, task *shard.Task) {
 	w.fetches = append(w.fetches, readItem{r, task})
 }
 
-func (w *worker) ScanRecords(r *replica.Replica, task *replica.Task) {
+func (w *worker) ScanRecords(r *shard.Shard, task *shard.Task) {
 	lower, upper := task.GetScanBounds()
 	job := readJob{worker: w, items: []readItem{{r, task}}}
-	if job.view, job.err = w.store.engine.NewView(lower, upper, r.CapturePage(task, lower, upper)); job.err != nil {
+	if job.view, job.err = w.store.engine.NewView(lower, upper, r.GetState().GetMemtables()...); job.err != nil {
 		w.finishReadJob(job)
 		return
 	}
@@ -83,7 +84,10 @@ func (s *store) runReader() {
 		case <-done:
 			return
 		case job := <-s.readJobs:
+			startTime := time.Now()
 			job.err = s.checkReadError(s.fetchRecords(job.items, keyBuffer))
+			s.readerBusyTime.Add(int64(time.Since(startTime)))
+			s.fetchCount.Add(int64(len(job.items)))
 			job.worker.finishReadJob(job)
 		}
 	}
@@ -95,10 +99,17 @@ func (s *store) runScanner() {
 		case <-done:
 			return
 		case job := <-s.scanJobs:
-			job.err = job.items[0].task.RunScan(job.view)
-			job.closeView()
-			job.err = s.checkReadError(job.err)
-			job.worker.finishReadJob(job)
+			var needsStep bool
+			startTime := time.Now()
+			needsStep, job.err = job.items[0].task.RunScan(job.view)
+			if s.scannerBusyTime.Add(int64(time.Since(startTime))); needsStep {
+				// Other scans go first. The queue has room for every admitted scan.
+				s.scanJobs <- job
+			} else {
+				job.closeView()
+				job.err = s.checkReadError(job.err)
+				job.worker.finishReadJob(job)
+			}
 			// With a full queue, this goroutine would keep its core until it is preempted.
 			runtime.Gosched()
 		}
@@ -120,7 +131,11 @@ func (s *store) fetchRecords(items []readItem, keyBuffer []byte) error {
 	if err != nil {
 		return err
 	}
+	now := s.transport.GetElapsedMilli()
 	for _, item := range items {
+		if item.task.IsAbandoned(now) {
+			continue
+		}
 		if err = item.task.FetchRecords(reader, keyBuffer); err != nil {
 			break
 		}

@@ -8,11 +8,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/memtable"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -113,6 +112,11 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	if err != nil {
 		return err
 	}
+	// A disk that supplied the store ID may be a copy from before an earlier Join, so it is no evidence.
+	if !n.phase.Load().isStoreIDFromDisk {
+		n.config.Marker.StartNewLog(log)
+	}
+	n.isAddressConfirmed.Store(true)
 	if err := log.Close(); err != nil {
 		return err
 	}
@@ -122,13 +126,13 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	if err != nil {
 		return err
 	}
-	if requests := buildInitialStates(request.Topology, identity.NodeId); request.Bootstrap && len(requests) > 0 {
-		err = tables.Flush(ctx, requests)
+	if request.Bootstrap {
+		err = tables.CreateShards(ctx, buildInitialStates(request.Topology, identity.NodeId))
 	}
 	if err := errors.Join(err, tables.Close()); err != nil {
 		return err
 	}
-	if err := n.directory.writeMessage(topologyName, request.Topology); err != nil {
+	if err := n.directory.writeTopology(request.Topology); err != nil {
 		return err
 	}
 	if err := n.directory.writeMessage(identityName, identity); err != nil {
@@ -138,7 +142,7 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 }
 
 // buildInitialStates returns the empty replicas that a new cluster places on a node.
-func buildInitialStates(topology *nodev1.Topology, nodeID uint32) (requests []engine.FlushRequest) {
+func buildInitialStates(topology *nodev1.Topology, nodeID uint32) (shards []engine.EmptyShard) {
 	for shard, placement := range topology.Shards {
 		position := slices.Index(placement.NodeIds, nodeID)
 		if position < 0 {
@@ -150,11 +154,10 @@ func buildInitialStates(topology *nodev1.Topology, nodeID uint32) (requests []en
 				ReplicaId: uint64(index) + 1, NodeId: memberNodeID, StoreId: findDescriptor(topology, memberNodeID).GetStoreId(),
 			})
 		}
-		requests = append(requests, engine.FlushRequest{
+		shards = append(shards, engine.EmptyShard{
 			Span:  keyspace.GetSpan(uint32(shard), uint32(len(topology.Shards)-1)),
-			Table: memtable.New(),
 			State: &nodev1.AppliedState{Index: 1, Term: 1, Membership: membership, ReplicaId: uint64(position) + 1},
 		})
 	}
-	return requests
+	return shards
 }

@@ -4,24 +4,27 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+// advanceFunc may flush later states on top of an installed one, and returns the last.
+type advanceFunc = func(installed *nodev1.AppliedState) *nodev1.AppliedState
+
 // replaceReplica replaces all of a shard's local state with the installer's
 // records and the state that decide returns: a snapshot, or a tombstone. decide
-// runs on the worker, and returns nil if there is nothing to do.
+// runs on the worker, and returns nil if there is nothing to do. advance may be nil.
 //
 // The old replica is suspended first and its flush is awaited, so that no older
 // table lands on top. The engine changes before the log, as recovery expects.
-func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide func(*worker) (*nodev1.AppliedState, error)) error {
+func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide func(*worker) (*nodev1.AppliedState, error), advance advanceFunc) error {
 	// Only the store's own end may interrupt this, or the replica would stay suspended.
 	ctx, w := s.ctx, s.getWorker(shard)
 	if _, inProgress := s.snapshots.replacing.LoadOrStore(shard, true); inProgress {
-		return fmt.Errorf("%w: shard %d is being replaced", replica.ErrRefused, shard)
+		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, shard)
 	}
 	defer s.snapshots.replacing.Delete(shard)
 
@@ -41,6 +44,9 @@ func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide
 		<-flushDone
 	}
 	commitError := s.checkReadError(installer.Commit(ctx, next))
+	if commitError == nil && advance != nil {
+		next = advance(next)
+	}
 	_, err = callWorker(ctx, w, func() (struct{}, error) {
 		if commitError == nil {
 			return struct{}{}, w.finishReplacement(shard, next)
@@ -87,17 +93,17 @@ func (w *worker) decideSnapshot(target *nodev1.SnapshotTarget, state *nodev1.App
 	})
 	switch hosted := w.shards[shard]; {
 	case index < 0 || state.Erased || state.Index == 0 || state.Term == 0:
-		return nil, fmt.Errorf("%w: the snapshot of shard %d is not for replica %d on this store", replica.ErrRefused, shard, target.ReplicaId)
+		return nil, fmt.Errorf("%w: the snapshot of shard %d is not for replica %d on this store", consensus.ErrRefused, shard, target.ReplicaId)
 	case hosted != nil && hosted.GetID() == target.ReplicaId:
 		// Processing brings the replica's view of its log up to date.
 		if hosted.Process(); !hosted.NeedsSnapshot(state.Index, state.Term) {
 			return nil, nil
 		}
 	case target.ReplicaId <= w.getHighestReplicaID(shard):
-		return nil, fmt.Errorf("%w: replica %d of shard %d was removed", replica.ErrRefused, target.ReplicaId, shard)
+		return nil, fmt.Errorf("%w: replica %d of shard %d was removed", consensus.ErrRefused, target.ReplicaId, shard)
 	case !members[index].Learner && !target.Bootstrap:
 		// A voter that is missing may have voted and acknowledged entries, so it must not return empty.
-		return nil, fmt.Errorf("%w: replica %d of shard %d is a voter, but this store does not have it", replica.ErrRefused, target.ReplicaId, shard)
+		return nil, fmt.Errorf("%w: replica %d of shard %d is a voter, but this store does not have it", consensus.ErrRefused, target.ReplicaId, shard)
 	}
 	state.ReplicaId = target.ReplicaId
 	return state, nil
@@ -113,12 +119,13 @@ func (s *store) eraseReplica(shard uint32, proof *nodev1.Membership) error {
 			return nil, nil
 		}
 		replicaID := hosted.GetID()
-		if replicaID >= proof.GetNextReplicaId() || slices.ContainsFunc(proof.Members, func(m *nodev1.Member) bool { return m.ReplicaId == replicaID }) {
+		isMember := func(m *nodev1.Member) bool { return m.ReplicaId == replicaID && !m.IsPlaceholder() }
+		if replicaID >= proof.GetNextReplicaId() || slices.ContainsFunc(proof.Members, isMember) {
 			return nil, fmt.Errorf("%w: membership version %d does not show the removal of replica %d of shard %d",
-				replica.ErrRefused, proof.GetVersion(), replicaID, shard)
+				consensus.ErrRefused, proof.GetVersion(), replicaID, shard)
 		}
 		s.logger.Info("erasing a removed replica", "shard", shard, "replica_id", replicaID)
 		s.node.metrics.erasedCount.Add(1)
 		return &nodev1.AppliedState{ReplicaId: replicaID, Erased: true}, nil
-	})
+	}, nil)
 }

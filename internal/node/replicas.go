@@ -3,21 +3,22 @@ package node
 import (
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // hostedReplica is a replica with the worker's bookkeeping for it.
 type hostedReplica struct {
-	*replica.Replica
+	*shard.Shard
 	span keyspace.Span
 	// dirty and runnable are set while the replica is in the worker's list of that name.
 	dirty, runnable bool
-	// isSpare is Replica.IsSpare at the last tick.
-	isSpare bool
-	flush   flushState
+	flush           flushState
+	space           spaceState
+	evidence        evidence
 	// suspended is set while a snapshot or an erasure replaces the replica.
 	suspended bool
 	// recoveredIndex is the flushed index at the start, and replayedCount the entries after it.
@@ -25,18 +26,21 @@ type hostedReplica struct {
 }
 
 // addReplica creates an inactive replica, which the caller starts.
-func (w *worker) addReplica(shard uint32, applied *nodev1.AppliedState, log logstore.ShardLog) (*hostedReplica, error) {
+func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log logstore.ShardLog) (*hostedReplica, error) {
 	s := w.store
-	created, err := replica.New(replica.Config{
-		Host: w, Scratch: &w.scratch, Logger: s.logger, NodeID: s.identity.NodeId, Shard: shard, Applied: applied, Log: log,
-	})
+	created, err := shard.New(consensus.Config{
+		Logger: s.logger, NodeID: s.identity.NodeId, Shard: shardID, Applied: applied, Log: log,
+	}, w, &w.scratch)
 	if err != nil {
 		return nil, err
 	}
-	created.SetPreferredNode(s.getPreferredNode(shard))
-	hosted := &hostedReplica{Replica: created, span: keyspace.GetSpan(shard, s.shardCount)}
+	hosted := &hostedReplica{Shard: created, span: keyspace.GetSpan(shardID, s.shardCount)}
+	s.applyPlacement(hosted)
 	hosted.flush.flushedIndex = applied.Index
-	w.shards[shard], w.replicas = hosted, append(w.replicas, hosted)
+	if hosted.evidence.isMarked = s.config.Marker.IsCurrent(shardID); hosted.evidence.isMarked {
+		created.AssumeCurrent()
+	}
+	w.shards[shardID], w.replicas = hosted, append(w.replicas, hosted)
 	return hosted, nil
 }
 
@@ -45,6 +49,7 @@ func (w *worker) removeReplica(hosted *hostedReplica) {
 	w.replicas, w.dirty = slices.DeleteFunc(w.replicas, isRemoved), slices.DeleteFunc(w.dirty, isRemoved)
 	w.shards[hosted.GetShard()] = nil
 	w.flusher.releaseUsage(hosted)
+	w.setCurrent(hosted, false)
 }
 
 // getHighestReplicaID returns the newest replica of a shard that this store has held, or 0.
@@ -59,6 +64,12 @@ func (s *store) getPreferredNode(shard uint32) uint32 {
 	return s.node.LoadTopology().Shards[shard].NodeIds[0]
 }
 
+func (s *store) applyPlacement(hosted *hostedReplica) {
+	placement := s.node.LoadTopology().Shards[hosted.GetShard()]
+	hosted.SetPreferredNode(placement.NodeIds[0])
+	hosted.SetConcentrated(placement.IsConcentrated)
+}
+
 func (w *worker) applyTopology() {
 	s := w.store
 	w.expectedShards = w.expectedShards[:0]
@@ -68,35 +79,36 @@ func (w *worker) applyTopology() {
 		}
 	}
 	for _, hosted := range w.replicas {
-		hosted.SetPreferredNode(s.getPreferredNode(hosted.GetShard()))
+		s.applyPlacement(hosted)
 	}
 }
 
-// activateReplicas starts each replica for which a majority of its shard, and
-// every reachable peer, has found no evidence of an old disk.
-func (w *worker) activateReplicas() (anyInactive bool) {
+// activateReplicas starts each replica that has evidence of a current disk, once
+// no reachable peer has found any of an old one.
+func (w *worker) activateReplicas() (anyPending bool) {
 	topology := w.store.node.LoadTopology()
 	isVerified := func(nodeID uint32) bool {
 		// A node that has left the cluster can never answer.
 		return w.getLink(nodeID).IsVerified() || (nodeID < topology.NextNodeId && findDescriptor(topology, nodeID) == nil)
 	}
-	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.ctx.Err() == nil
+	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.hasQueriedTopologies() && w.store.ctx.Err() == nil
 	for _, hosted := range w.replicas {
-		if hosted.IsActive() || hosted.suspended {
+		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended {
 			continue
 		}
-		if attemptedAll && hosted.HasMajorityOn(isVerified) {
+		if attemptedAll && hosted.CanActivate(isVerified) {
 			hosted.Activate()
 			w.markDirty(hosted)
 		} else {
-			anyInactive = true
+			anyPending = true
 		}
 	}
-	return anyInactive
+	return anyPending
 }
 
 func (w *worker) handlePeerChange(nodeID uint32, up bool) {
 	changed := w.getLink(nodeID)
+	changed.endStreams()
 	for _, hosted := range w.replicas {
 		hosted.HandlePeerChange(changed, up)
 		w.markDirty(hosted)
@@ -104,17 +116,15 @@ func (w *worker) handlePeerChange(nodeID uint32, up bool) {
 	w.activateReplicas()
 }
 
-// handleTick reports whether the next tick is due after replica.TickInterval.
+// handleTick reports whether the next tick is due after consensus.TickInterval.
 func (w *worker) handleTick() (busy bool) {
 	busy = w.activateReplicas() || w.hadInput
 	w.hadInput = false
 	audits := w.now >= w.nextAudit
 	if audits {
-		w.nextAudit = w.now + replica.AuditInterval.Milliseconds()
+		w.nextAudit = w.now + consensus.AuditInterval.Milliseconds()
 	}
-	rotation := uint32(w.store.config.Clock.GetUnixMilli() / spareRotationMs)
 	for _, hosted := range w.replicas {
-		hosted.isSpare = w.store.config.SpareSyncDelay > 0 && hosted.IsSpare(rotation)
 		if audits {
 			hosted.Audit()
 		}
@@ -123,6 +133,7 @@ func (w *worker) handleTick() (busy bool) {
 			w.markDirty(hosted)
 		}
 	}
+	w.allowWallClocks()
 	w.ready.Store(!slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
 		return w.shards[shard] == nil || !w.shards[shard].IsServing()
 	}))
@@ -131,7 +142,7 @@ func (w *worker) handleTick() (busy bool) {
 		w.store.leadsMetadata.Store(metadata != nil && metadata.IsLeader())
 	}
 	w.memtableBytes.Store(w.flusher.total.memtable)
-	w.startFlush(w.store.log.GetFlushCandidates())
+	w.startFlush(w.updateSpace(audits))
 	return busy
 }
 

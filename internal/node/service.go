@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -24,7 +27,7 @@ func convertError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, replica.ErrRefused), errors.Is(err, replica.ErrNotLeader):
+	case errors.Is(err, consensus.ErrRefused), errors.Is(err, consensus.ErrNotLeader):
 		return status.Error(codes.FailedPrecondition, err.Error())
 	default:
 		return status.Error(codes.Unavailable, err.Error())
@@ -59,7 +62,7 @@ func runOnStore[T any](ctx context.Context, n *Node, job func(context.Context, c
 
 func (s *store) checkShard(shard uint32) error {
 	if shard > s.shardCount {
-		return fmt.Errorf("%w: shard %d does not exist, the highest is %d", replica.ErrRefused, shard, s.shardCount)
+		return fmt.Errorf("%w: shard %d does not exist, the highest is %d", consensus.ErrRefused, shard, s.shardCount)
 	}
 	return nil
 }
@@ -69,7 +72,7 @@ func callReplica[T any](ctx context.Context, s *store, shard uint32, action func
 	w := s.getWorker(shard)
 	return callWorker(ctx, w, func() (result T, err error) {
 		if shard > s.shardCount || w.shards[shard] == nil {
-			return result, fmt.Errorf("%w: this node has no replica of shard %d", replica.ErrRefused, shard)
+			return result, fmt.Errorf("%w: this node has no replica of shard %d", consensus.ErrRefused, shard)
 		}
 		w.markShardDirty(shard)
 		return action(w.shards[shard])
@@ -81,7 +84,8 @@ func (v *service) ChangeMembership(ctx context.Context, request *nodev1.ChangeMe
 		var membership *nodev1.Membership
 		finished := make(chan error, 1)
 		_, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (struct{}, error) {
-			return struct{}{}, hosted.ChangeMembership(request, func(err error) {
+			replicaCount := len(v.node.LoadTopology().Shards[request.ShardId].NodeIds)
+			return struct{}{}, hosted.ChangeMembership(request, replicaCount, func(err error) {
 				membership = hosted.GetMembership()
 				finished <- err
 			})
@@ -114,7 +118,7 @@ func (v *service) TransferLeadership(ctx context.Context, request *nodev1.Transf
 func (v *service) EraseReplica(ctx context.Context, request *nodev1.EraseReplicaRequest) (*nodev1.Empty, error) {
 	return runOnStore(ctx, v.node, func(_ context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if request.ClusterId != s.identity.ClusterId {
-			return nil, fmt.Errorf("%w: cluster ID %016x, expected %016x", replica.ErrRefused, request.ClusterId, s.identity.ClusterId)
+			return nil, fmt.Errorf("%w: cluster ID %016x, expected %016x", consensus.ErrRefused, request.ClusterId, s.identity.ClusterId)
 		}
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err
@@ -130,25 +134,57 @@ func (v *service) InstallSnapshot(stream nodev1.Node_InstallSnapshotServer) erro
 	return err
 }
 
+func (v *service) ReadReplica(request *nodev1.ReplicaRequest, stream nodev1.Node_ReadReplicaServer) error {
+	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		return nil, s.sendReplica(ctx, abort, request, stream.Send)
+	})
+	return err
+}
+
+func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node_ReadLogTailServer) error {
+	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		return nil, s.sendLogTail(ctx, request, stream.Send)
+	})
+	return err
+}
+
 func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_ReadShardServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err
 		}
+		captureState := (*worker).captureWholeLog
 		if !request.Local {
-			// A logged request without effects proves that the applied state has every
-			// acknowledged write, and brings shard time up to date.
-			barrier := &onelogv1.Request{Operations: []*onelogv1.Operation{{
-				Type: onelogv1.OperationType_OPERATION_TYPE_DELETE, Key: []byte{0},
-				Condition: onelogv1.Condition_CONDITION_VERSION, ExpectedVersion: 1<<64 - 1,
-			}}}
-			if failure := v.node.Execute(ctx, request.ShardId, barrier).Error; failure != nil {
-				return nil, fmt.Errorf("%w: %s", replica.ErrNotLeader, failure.Message)
+			captureState = (*worker).captureReplica
+			if err := v.node.confirmLeadership(ctx, request.ShardId); err != nil {
+				return nil, err
 			}
 		}
-		return nil, s.writeSnapshot(ctx, abort, request.ShardId, stream.Send)
+		return nil, s.writeSnapshot(ctx, request.ShardId, captureState, limitSendTime(stream.Send, progressTimeout, abort))
 	})
 	return err
+}
+
+// confirmLeadership returns nil once the applied state has every acknowledged write of a shard.
+// It waits out an overload, which is no sign that another node leads.
+func (n *Node) confirmLeadership(ctx context.Context, shard uint32) error {
+	// A logged request without effects also brings shard time up to date.
+	barrier := &onelogv1.Operation{Type: request.Delete, Key: []byte{0}, Condition: onelogv1.Condition_CONDITION_VERSION, ExpectedVersion: math.MaxUint64}
+	for {
+		failure := n.Execute(ctx, shard, &onelogv1.Request{Operations: []*onelogv1.Operation{barrier}}).Error
+		switch {
+		case failure == nil:
+			return nil
+		case failure.Reason == request.ReasonThrottled, failure.Reason == request.ReasonCommitStalled:
+			// A shard that takes no writes still confirms a read. Its records keep their deadlines.
+			barrier = &onelogv1.Operation{Type: request.Get, Key: barrier.Key}
+		case failure.Code != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
+			return fmt.Errorf("%w: %s", consensus.ErrNotLeader, failure.Message)
+		}
+		if err := clock.Sleep(ctx, consensus.TickInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (v *service) StartChecksum(ctx context.Context, request *nodev1.ShardRequest) (*nodev1.Checksum, error) {

@@ -4,44 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
-	"github.com/dorellpay/onelog/internal/engine"
-	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
-	// maxSnapshotCount bounds a node's concurrent transfers in each direction.
+	// maxSnapshotCount bounds a node's concurrent transfers in each direction, and its concurrent checksums.
 	maxSnapshotCount = 4
-	// chunkTimeout ends a transfer whose other side has stopped.
-	chunkTimeout = 10 * time.Second
-	// admissionTimeout ends the wait in a receiver's queue. The leader then asks again.
-	admissionTimeout = time.Minute
+	// checksumRate, in bytes per second, is apart from the snapshot rate, so that a scrub never slows a repair.
+	checksumRate = 256 << 20
+	// transferTimeout ends a wait of a transfer between nodes: for a slot, or for a chunk that
+	// shares the rate with others. The leader then asks again.
+	transferTimeout = 6 * progressTimeout
 )
 
-var errChunkTimeout = errors.New("the snapshot transfer made no progress")
-
-// snapshotLimits throttle a node's transfers, whatever the number of peers.
+// snapshotLimits throttle a node's transfers and checksums, whatever the number of peers.
 type snapshotLimits struct {
-	sendSlots, receiveSlots *semaphore.Weighted
-	sendRate, receiveRate   *rate.Limiter
+	sendSlots, receiveSlots, checksumSlots *semaphore.Weighted
+	sendRate, receiveRate, checksumRate    *rate.Limiter
 	// replacing holds the IDs of the shards whose state is being replaced.
 	replacing *sync.Map
+	sources   *sourceCounts
 }
 
 func newSnapshotLimits(bytesPerSecond int64) snapshotLimits {
 	return snapshotLimits{
 		sendSlots: semaphore.NewWeighted(maxSnapshotCount), receiveSlots: semaphore.NewWeighted(maxSnapshotCount),
 		sendRate: snapshot.NewLimiter(bytesPerSecond), receiveRate: snapshot.NewLimiter(bytesPerSecond),
-		replacing: &sync.Map{},
+		checksumSlots: semaphore.NewWeighted(maxSnapshotCount), checksumRate: snapshot.NewLimiter(checksumRate),
+		replacing: &sync.Map{}, sources: &sourceCounts{counts: map[uint32]int{}},
 	}
 }
 
@@ -51,15 +54,38 @@ type capture struct {
 	view  *engine.View
 }
 
-// captureReplica copies the memtable, so it needs no flush.
+// captureReplica includes the memtables, so it needs no flush.
 func (w *worker) captureReplica(hosted *hostedReplica) (capture, error) {
 	span := hosted.span
-	view, err := w.store.engine.NewView(span.Start, span.End, hosted.GetState().CaptureMemtables()...)
+	view, err := w.store.engine.NewView(span.Start, span.End, hosted.GetState().GetMemtables()...)
 	return capture{state: hosted.ExportState(), view: view}, err
 }
 
-// writeSnapshot streams the local replica's applied state. abort ends a send that blocks.
-func (s *store) writeSnapshot(ctx context.Context, abort context.CancelCauseFunc, shard uint32, send func(*nodev1.SnapshotChunk) error) error {
+// captureWholeLog is captureReplica at the last index of the log.
+func (w *worker) captureWholeLog(hosted *hostedReplica) (capture, error) {
+	// Processing brings the replica's view of its log up to date.
+	w.processReplica(hosted)
+	state, tail, err := hosted.ExportLogTail()
+	if err != nil {
+		return capture{}, err
+	}
+	view, err := w.store.engine.NewView(hosted.span.Start, hosted.span.End, append(tail, hosted.GetState().GetMemtables()...)...)
+	return capture{state: state, view: view}, err
+}
+
+// captureFunc is captureReplica or captureWholeLog.
+type captureFunc = func(*worker, *hostedReplica) (capture, error)
+
+// limitSendTime calls abort, which ends a send that blocks, after timeout.
+func limitSendTime(send snapshot.SendFunc, timeout time.Duration, abort context.CancelCauseFunc) snapshot.SendFunc {
+	return func(chunk *nodev1.SnapshotChunk) error {
+		defer time.AfterFunc(timeout, func() { abort(snapshot.ErrStalled) }).Stop()
+		return send(chunk)
+	}
+}
+
+// writeSnapshot streams the local replica's state. It lowers the priority of the goroutine.
+func (s *store) writeSnapshot(ctx context.Context, shard uint32, captureState captureFunc, send snapshot.SendFunc) error {
 	if err := s.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -70,9 +96,9 @@ func (s *store) writeSnapshot(ctx context.Context, abort context.CancelCauseFunc
 	_, err := callWorker(s.ctx, w, func() (struct{}, error) {
 		hosted := w.shards[shard]
 		if hosted == nil || hosted.suspended {
-			return struct{}{}, fmt.Errorf("%w: this node has no replica of shard %d", replica.ErrRefused, shard)
+			return struct{}{}, fmt.Errorf("%w: this node has no replica of shard %d", consensus.ErrRefused, shard)
 		}
-		result, err := w.captureReplica(hosted)
+		result, err := captureState(w, hosted)
 		if err == nil {
 			captured <- result
 		}
@@ -86,17 +112,54 @@ func (s *store) writeSnapshot(ctx context.Context, abort context.CancelCauseFunc
 	}
 	source := <-captured
 	defer source.view.Close()
-	return s.checkReadError(snapshot.Write(ctx, source.state, source.view, s.snapshots.sendRate, func(chunk *nodev1.SnapshotChunk) error {
-		defer time.AfterFunc(chunkTimeout, func() { abort(errChunkTimeout) }).Stop()
+	priority.LowerPermanently()
+	// The topology is read after the capture, so its version covers all that was captured.
+	version := format.GetReservedVersion(s.node.LoadTopology())
+	return s.checkReadError(snapshot.Write(ctx, version, source.state, source.view, s.snapshots.sendRate, func(chunk *nodev1.SnapshotChunk) error {
 		s.node.metrics.snapshotSentBytes.Add(uint64(len(chunk.Records)))
 		return send(chunk)
 	}))
 }
 
-func (w *worker) SendSnapshot(r *replica.Replica, to *nodev1.Member) {
+// checkSource refuses a request for another replica. After recover, a newer one may have another history.
+func (s *store) checkSource(request *nodev1.ReplicaRequest, hosted *hostedReplica) error {
+	if request.ClusterId != s.identity.ClusterId || request.ReplicaId != hosted.GetID() {
+		return fmt.Errorf("%w: shard %d has replica %d of cluster %016x here, expected replica %d of cluster %016x",
+			consensus.ErrRefused, request.ShardId, hosted.GetID(), s.identity.ClusterId, request.ReplicaId, request.ClusterId)
+	}
+	return nil
+}
+
+// sendReplica streams a snapshot to a node that pulls it. A follower learns of a commit after its leader, so it may have to wait.
+func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, request *nodev1.ReplicaRequest, send snapshot.SendFunc) error {
+	for deadline := time.Now().Add(transport.ResponseTimeout); ; time.Sleep(consensus.TickInterval / 8) {
+		appliedIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
+		if err != nil {
+			return err
+		}
+		if appliedIndex >= request.Index {
+			break
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: shard %d is at index %d, expected at least %d", consensus.ErrRefused, request.ShardId, appliedIndex, request.Index)
+		}
+	}
+	return s.writeSnapshot(ctx, request.ShardId, func(w *worker, hosted *hostedReplica) (capture, error) {
+		if err := s.checkSource(request, hosted); err != nil {
+			return capture{}, err
+		}
+		return w.captureReplica(hosted)
+	}, limitSendTime(send, transferTimeout, abort))
+}
+
+func (w *worker) SendSnapshot(r *consensus.Group, to *nodev1.Member) {
 	s, shard := w.store, r.GetShard()
+	target := &nodev1.SnapshotTarget{
+		ClusterId: s.identity.ClusterId, StoreId: to.StoreId, ShardId: shard, ReplicaId: to.ReplicaId,
+		Sources: r.ListSnapshotSources(to.ReplicaId), MinIndex: r.GetAppliedIndex(),
+	}
 	s.startJob(func() {
-		err := s.sendSnapshot(shard, to)
+		err := s.offerSnapshot(target, to)
 		if err == nil {
 			s.node.metrics.snapshotSentCount.Add(1)
 		} else if s.ctx.Err() == nil {
@@ -109,14 +172,10 @@ func (w *worker) SendSnapshot(r *replica.Replica, to *nodev1.Member) {
 	})
 }
 
-// sendSnapshot uses a connection of its own, apart from Raft traffic. It takes
-// the view only once the receiver is ready for it.
-func (s *store) sendSnapshot(shard uint32, to *nodev1.Member) error {
-	descriptor := findDescriptor(s.node.LoadTopology(), to.NodeId)
-	if descriptor == nil {
-		return fmt.Errorf("node %d is not in the topology", to.NodeId)
-	}
-	connection, err := s.config.Dial(descriptor.ClientAddress)
+// offerSnapshot uses a connection of its own, apart from Raft traffic. Only a node of
+// release 1.0.0 does not pull, and gets the leader's state once it is ready for it.
+func (s *store) offerSnapshot(target *nodev1.SnapshotTarget, to *nodev1.Member) error {
+	connection, err := s.dialNode(to.NodeId)
 	if err != nil {
 		return err
 	}
@@ -124,33 +183,21 @@ func (s *store) sendSnapshot(shard uint32, to *nodev1.Member) error {
 	ctx, abort := context.WithCancelCause(s.ctx)
 	defer abort(nil)
 	s.startJob(func() { s.abortOnPeerLoss(ctx, abort, to) })
+	return snapshot.Install(ctx, nodev1.NewNodeClient(connection), target, transferTimeout, func(send snapshot.SendFunc) error {
+		return s.writeSnapshot(ctx, target.ShardId, (*worker).captureReplica, send)
+	})
+}
 
-	admission := time.AfterFunc(admissionTimeout, func() { abort(errChunkTimeout) })
-	defer admission.Stop()
-	stream, err := nodev1.NewNodeClient(connection).InstallSnapshot(ctx)
-	if err != nil {
-		return err
+func (s *store) dialNode(nodeID uint32) (*grpc.ClientConn, error) {
+	descriptor := findDescriptor(s.node.LoadTopology(), nodeID)
+	if descriptor == nil {
+		return nil, fmt.Errorf("node %d is not in the topology", nodeID)
 	}
-	target := &nodev1.SnapshotTarget{ClusterId: s.identity.ClusterId, StoreId: to.StoreId, ShardId: shard, ReplicaId: to.ReplicaId}
-	// A failed Send returns io.EOF, and Recv then returns the cause.
-	_ = stream.Send(&nodev1.SnapshotChunk{Target: target})
-	if _, err := stream.Recv(); err != nil {
-		return err
-	}
-	admission.Stop()
-	if err := s.writeSnapshot(ctx, abort, shard, stream.Send); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	admission.Reset(admissionTimeout)
-	_ = stream.CloseSend()
-	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
-		return fmt.Errorf("install: %w", err)
-	}
-	return nil
+	return s.config.Dial(descriptor.ClientAddress)
 }
 
 func (s *store) abortOnPeerLoss(ctx context.Context, abort context.CancelCauseFunc, to *nodev1.Member) {
-	peer, ticker := s.transport.GetPeer(to.NodeId), time.NewTicker(time.Second)
+	peer, ticker := s.transport.GetPeer(to.NodeId), time.NewTicker(transport.ResponseTimeout)
 	defer ticker.Stop()
 	for peer.GetLiveStoreID() == to.StoreId {
 		select {
@@ -160,43 +207,4 @@ func (s *store) abortOnPeerLoss(ctx context.Context, abort context.CancelCauseFu
 		}
 	}
 	abort(fmt.Errorf("node %d is down", to.NodeId))
-}
-
-// receiveSnapshot builds tables from a stream and installs them in one step.
-func (s *store) receiveSnapshot(ctx context.Context, abort context.CancelCauseFunc, stream nodev1.Node_InstallSnapshotServer) error {
-	receive := func() (*nodev1.SnapshotChunk, error) {
-		defer time.AfterFunc(chunkTimeout, func() { abort(errChunkTimeout) }).Stop()
-		chunk, err := stream.Recv()
-		s.node.metrics.snapshotReceivedBytes.Add(uint64(len(chunk.GetRecords())))
-		return chunk, err
-	}
-	header, err := receive()
-	if err != nil {
-		return err
-	}
-	target := header.Target
-	if target.GetClusterId() != s.identity.ClusterId || target.StoreId != s.identity.StoreId || target.ShardId > s.shardCount {
-		return fmt.Errorf("%w: the snapshot is for shard %d of store %016x in cluster %016x, but this is store %016x in cluster %016x",
-			replica.ErrRefused, target.GetShardId(), target.GetStoreId(), target.GetClusterId(), s.identity.StoreId, s.identity.ClusterId)
-	}
-	if err := s.snapshots.receiveSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.snapshots.receiveSlots.Release(1)
-	if err := stream.Send(&nodev1.Empty{}); err != nil {
-		return err
-	}
-	installer := s.engine.NewInstaller(keyspace.GetSpan(target.ShardId, s.shardCount))
-	defer installer.Abort()
-	state, err := snapshot.Read(ctx, receive, s.snapshots.receiveRate, installer.Add)
-	if err != nil {
-		return err
-	}
-	return s.replaceReplica(target.ShardId, installer, func(w *worker) (*nodev1.AppliedState, error) {
-		next, err := w.decideSnapshot(target, state)
-		if next != nil {
-			s.node.metrics.snapshotInstalledCount.Add(1)
-		}
-		return next, err
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -22,7 +23,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		},
 		ClusterId: current.identity.ClusterId, ClusterName: config.ClusterName,
 		TopologyVersion: n.LoadTopology().GetVersion(), Problem: current.problem, Ready: n.IsReady(),
-		Counters: n.metrics.collectCounters(),
+		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion,
 	}
 	if current.store == nil {
 		return status, nil
@@ -42,16 +43,27 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
-	status.TableBytes = tables.TableBytes
+	status.TableBytes, status.Load = tables.TableBytes, s.getLoad()
+	if s.config.GetMachineBusyTime != nil {
+		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())
+	}
+	status.WallClockMs, status.ClusterTimeMs = s.config.Clock.GetUnixMilli(), s.getClusterTime(s.transport.GetElapsedMilli())
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())
 	}
-	if stall, err := s.log.GetStall(); err != nil {
+	if reason := s.monitor.slowReason.Load(); reason != nil {
+		status.SlowReason = *reason
+	}
+	if err := s.node.checkAddress(); err != nil {
+		status.Problem = err.Error()
+	} else if stall, err := s.log.GetStall(); err != nil {
 		status.Problem = "the log cannot grow: " + err.Error()
 	} else if stall > maxLogStall {
 		status.Problem = "a log sync has not finished after " + stall.String()
-	} else if _, isDecided := s.transport.GetMedianClockOffset(); !isDecided {
+	} else if s.lacksClusterTime() {
 		status.Problem = "the clocks of the reachable nodes disagree, and no time has a majority"
+	} else if tables.MaintenanceProblem != "" {
+		status.Problem = "a table compaction failed and is being retried: " + tables.MaintenanceProblem
 	} else if problem := s.flushProblem.Load(); problem != nil {
 		status.Problem = *problem
 	}
@@ -68,14 +80,12 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus) error {
 	for _, w := range s.workers {
 		replicas, err := callWorker(ctx, w, func() (replicas []*nodev1.ReplicaStatus, _ error) {
-			clusterTime := s.node.GetClusterTime()
 			for _, hosted := range w.replicas {
 				described := hosted.GetStatus()
-				described.FlushedIndex, described.Throttled = hosted.flush.flushedIndex, w.IsThrottled(hosted.Replica)
+				described.FlushedIndex, described.Throttled = hosted.flush.flushedIndex, w.IsThrottled(&hosted.Group)
 				described.MemtableBytes, described.UnflushedBytes = uint64(hosted.flush.usage.memtable), uint64(hosted.flush.usage.log)
 				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
-				shardTime := hosted.GetState().GetShardTime()
-				described.TimeAheadMs = shardTime - min(shardTime, clusterTime)
+				described.TimeAheadMs = hosted.GetTimeAhead()
 				replicas = append(replicas, described)
 			}
 			return replicas, nil

@@ -9,20 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
-)
-
-const (
-	// maxLogStall is how long a sync may take before the node gives up its leaderships.
-	maxLogStall = 500 * time.Millisecond
-	// handoverTimeout bounds the transfer of leaderships before a graceful stop.
-	handoverTimeout = 5 * time.Second
 )
 
 // errStoreClosed ends the work of a store that stops without a fault.
@@ -36,16 +31,24 @@ type store struct {
 	identity   *nodev1.Identity
 	shardCount uint32
 
-	log       *logstore.Store
-	engine    *engine.Engine
-	transport *transport.Transport
-	workers   []*worker
-	readJobs  chan readJob
-	snapshots snapshotLimits
-	checksums checksumRegistry
-	scanJobs  chan readJob
+	log             *logstore.Store
+	engine          *engine.Engine
+	records         *recordcache.Cache
+	transport       *transport.Transport
+	workers         []*worker
+	readJobs        chan readJob
+	snapshots       snapshotLimits
+	checksums       checksumRegistry
+	scanJobs        chan readJob
+	topologyQueries topologyQueries
+	monitor         *monitor
+	// clientLoops excludes the loops of the workers: see selectLoop.
+	clientLoops     []*eventloop.Loop
+	stopClientLoops []func()
 	// scanCount counts the admitted scans that have no reply yet.
 	scanCount atomic.Int32
+	// readerBusyTime and scannerBusyTime are sums of a time.Duration over those goroutines. fetchCount counts the readers' tasks.
+	readerBusyTime, scannerBusyTime, fetchCount atomic.Int64
 
 	// ctx ends when the store must stop. Its cause is the fault, if any.
 	ctx  context.Context
@@ -55,8 +58,13 @@ type store struct {
 	jobMutex sync.Mutex
 
 	stopping, logStalled, unfit, leadsMetadata atomic.Bool
+	// followerLagEnd is the elapsed time until which the node reports a lagging follower.
+	followerLagEnd atomic.Int64
+	// hasServed is set once any replica has caught up.
+	hasServed atomic.Bool
 	// flushProblem is the error of the latest flush, or nil.
 	flushProblem atomic.Pointer[string]
+	congestion   disk.Congestion
 }
 
 func (c *Config) buildLogOptions(d directory) logstore.Options {
@@ -69,7 +77,7 @@ func (c *Config) buildLogOptions(d directory) logstore.Options {
 
 func (c *Config) buildEngineOptions(d directory) engine.Options {
 	return engine.Options{
-		FS: c.FS, Directory: d.joinPath(TablesName), Logger: c.Logger, CacheSize: c.getCacheSize(),
+		FS: c.FS, Directory: d.joinPath(TablesName), Logger: c.Logger, CacheSize: c.GetCacheSize(), MaxOpenTableCount: c.MaxOpenTableCount,
 		MemtableBudget: c.MemtableBudget, Tuning: c.EngineTuning,
 		OnCorruption: func(error) {}, OnFailure: func(error) {},
 	}
@@ -82,8 +90,10 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		shardCount: uint32(len(n.LoadTopology().Shards) - 1), snapshots: newSnapshotLimits(n.config.SnapshotRate),
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
 		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
+		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.monitor = newMonitor(s)
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))
 	}
@@ -94,7 +104,13 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	}
 	s.logger.Info("opened the store", "store_id", fmt.Sprintf("%016x", identity.StoreId), "duration", time.Since(startTime))
 
+	s.startClientLoops()
+	s.requireTimeSources()
+	s.transport.SetDialing(false)
+	s.queryAllTopologies()
 	s.transport.Start()
+	s.startJob(s.confirmAddress)
+	s.startJob(s.monitor.run)
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}
@@ -109,7 +125,13 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 
 func (s *store) openFiles() (err error) {
 	logOptions := s.config.buildLogOptions(s.node.directory)
-	logOptions.OnFailure, logOptions.OnSync = s.fail, s.node.metrics.observeSync
+	logOptions.Congestion, logOptions.OnFailure = &s.congestion, s.fail
+	logOptions.OnSync = func(duration time.Duration, payloadBytes int) {
+		s.config.Marker.SetOffset(s.log.GetPosition().Offset)
+		s.node.metrics.observeSync(duration, payloadBytes)
+		s.monitor.observeSync(duration)
+		s.congestion.ObserveSync(duration)
+	}
 	logOptions.OnDurable = func() {
 		for _, w := range s.workers {
 			w.signalDurable()
@@ -118,17 +140,27 @@ func (s *store) openFiles() (err error) {
 	if s.log, err = logstore.Open(logOptions); err != nil {
 		return fmt.Errorf("open log: %w", err)
 	}
+	s.config.Marker.StartBoot(s.log)
 	engineOptions := s.config.buildEngineOptions(s.node.directory)
-	engineOptions.OnFailure, engineOptions.OnCorruption = s.fail, s.reportDamage
+	engineOptions.Congestion, engineOptions.OnFailure, engineOptions.OnCorruption = &s.congestion, s.fail, s.reportDamage
 	if s.engine, err = engine.Open(engineOptions); err != nil {
 		return fmt.Errorf("open tables: %w", err)
+	}
+	var loops []*eventloop.Loop
+	for _, w := range s.workers {
+		loops = append(loops, w.loop)
 	}
 	s.transport, err = transport.New(s.ctx, transport.Config{
 		Network: s.config.Network, Clock: s.config.Clock, Logger: s.logger, Log: s.log,
 		ClusterID: s.identity.ClusterId, StoreID: s.identity.StoreId, NodeID: s.identity.NodeId,
 		ResolveAddress: func(nodeID uint32) string { return findDescriptor(s.node.LoadTopology(), nodeID).GetPeerAddress() },
+		Loops:          loops,
 		OnMessages:     s.dispatchMessages,
 		OnPeerChange: func(peer *transport.Peer, up bool) {
+			s.node.isAddressConfirmed.Store(true)
+			if up {
+				s.queryTopology(peer.GetNodeID())
+			}
 			s.postToAll(func(w *worker) { w.handlePeerChange(peer.GetNodeID(), up) })
 		},
 		OnOldDisk: s.reportDamage,
@@ -150,6 +182,9 @@ func (s *store) close() error {
 	s.abortScans()
 	for _, w := range s.workers {
 		w.refuseRemaining()
+	}
+	for _, stopLoop := range s.stopClientLoops {
+		stopLoop()
 	}
 	closeError := s.closeFiles()
 	if cause := context.Cause(s.ctx); !errors.Is(cause, errStoreClosed) {
@@ -194,9 +229,12 @@ func (s *store) checkReadError(err error) error {
 	return err
 }
 
+func (s *store) getWorkerIndex(shard uint32) int { return getWorkerIndex(shard, len(s.workers)) }
+
 // getWorkerIndex hashes the shard ID, because placement assigns IDs at regular strides.
-func (s *store) getWorkerIndex(shard uint32) int {
-	return int(uint64(shard*0x9E3779B1) * uint64(len(s.workers)) >> 32)
+// Peers use it to address a stream.
+func getWorkerIndex(shard uint32, workerCount int) int {
+	return int(uint64(shard*0x9E3779B1) * uint64(workerCount) >> 32)
 }
 
 func (s *store) getWorker(shard uint32) *worker { return s.workers[s.getWorkerIndex(shard)] }
@@ -209,6 +247,10 @@ func (s *store) postToAll(action func(*worker)) {
 
 // dispatchMessages gives a frame to each worker that has a message in it.
 func (s *store) dispatchMessages(peer *transport.Peer, messages []byte) {
+	if wire.IsPingOrPong(messages) {
+		s.monitor.pinger.handleFrame(peer, messages)
+		return
+	}
 	workerMask := uint64(1)
 	if len(s.workers) > 1 {
 		workerMask = 0
@@ -227,9 +269,10 @@ func (s *store) dispatchMessages(peer *transport.Peer, messages []byte) {
 // checkHealth returns what peers should know about this node.
 func (s *store) checkHealth() (flags transport.Flags) {
 	stall, err := s.log.GetStall()
-	stalled := stall > maxLogStall || err != nil
-	s.logStalled.Store(stalled)
-	if unfit := stalled || s.stopping.Load() || s.flushProblem.Load() != nil; s.unfit.Swap(unfit) != unfit {
+	s.logStalled.Store(stall > maxLogStall || err != nil)
+	// Another leader is no faster if the peers' disks stall too.
+	stalled := err != nil || stall > maxLogStall && stall > outlierFactor*s.monitor.pinger.estimatePeerStall()
+	if unfit := stalled || s.stopping.Load() || s.flushProblem.Load() != nil || s.monitor.slowReason.Load() != nil; s.unfit.Swap(unfit) != unfit {
 		if stalled {
 			s.logger.Warn("the log is stalled; handing over leadership", "stall", stall, "error", err)
 		}
@@ -241,6 +284,9 @@ func (s *store) checkHealth() (flags transport.Flags) {
 	if s.isReady() {
 		flags |= transport.FlagReady
 	}
+	if s.transport.GetElapsedMilli() < s.followerLagEnd.Load() {
+		flags |= transport.FlagHasLaggingFollower
+	}
 	return flags
 }
 
@@ -250,19 +296,17 @@ func (s *store) isReady() bool {
 			return false
 		}
 	}
-	// Without a decided time, replicas refuse requests and clients must not adopt it.
-	_, isTimeDecided := s.transport.GetMedianClockOffset()
-	return isTimeDecided
+	return !s.lacksClusterTime()
 }
 
 // handOverLeadership returns when no other replica can take a leadership and
 // the requests in progress are answered.
 func (s *store) handOverLeadership() {
 	s.stopping.Store(true)
-	ctx, cancel := context.WithTimeout(s.ctx, handoverTimeout)
+	ctx, cancel := context.WithTimeout(s.ctx, progressTimeout/2)
 	defer cancel()
 	// The first pause lets the peers learn that this node is unfit.
-	for pause, busy := 2*transport.TickInterval, true; busy && ctx.Err() == nil; pause = replica.TickInterval {
+	for pause, busy := 2*transport.TickInterval, true; busy && ctx.Err() == nil; pause = consensus.TickInterval {
 		time.Sleep(pause)
 		busy = false
 		for _, w := range s.workers {

@@ -3,16 +3,18 @@ package node
 import (
 	"context"
 
+	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
-	"github.com/dorellpay/onelog/internal/replica"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shard"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
-	// maxAdmittedCount bounds a worker's requests in progress. It leaves room for
-	// bursts: under lasting overload each shard lowers its own limit.
-	maxAdmittedCount = 32768
+	// maxAdmittedCount bounds a worker's requests in progress, those in its inbox included.
+	// It is above the limits of the shards, which refuse only the shards and clients that cause the load.
+	maxAdmittedCount = shard.SharedTaskCount * 3 / 2
 	// metadataReserve of them are for the metadata group, so that repair goes on under overload.
 	metadataReserve = 64
 	// maxScanCount bounds a node's scans in progress, each of which pins tables.
@@ -22,13 +24,23 @@ const (
 )
 
 // Sink receives the response to a Call, exactly once.
-type Sink = replica.Sink
+type Sink = shard.Sink
 
 // Call is a validated request for a shard. The request must not change before the reply.
 type Call struct {
 	Shard   uint32
 	Request *onelogv1.Request
 	Sink    Sink
+	// Account, unless nil, is charged for results beyond ReservedSize until Reply
+	// returns. If it has no capacity, the response has ERROR_CODE_RESULT_LIMIT.
+	Account *budget.Account
+	// ReservedSize is the result size whose charge the caller holds.
+	ReservedSize int
+	// The call is dropped unless it starts within TimeoutMs, and before Context ends. Both are optional.
+	Context   context.Context
+	TimeoutMs uint32
+	// ClientLoad is the number of requests that the call's client has in progress on this node.
+	ClientLoad uint32
 }
 
 func (c Call) reply(response *onelogv1.Response) {
@@ -41,17 +53,20 @@ func (n *Node) Submit(calls []Call) {
 	s := n.phase.Load().store
 	if s == nil {
 		for _, call := range calls {
-			call.reply(replica.NewRedirect(0))
+			call.reply(shard.NewRedirect(0))
 		}
 		return
 	}
 	// One allocation serves the whole batch.
-	tasks := make([]replica.Task, len(calls))
+	tasks := make([]shard.Task, len(calls))
 	var workerMask uint64
+	now := s.transport.GetElapsedMilli()
 	for index, call := range calls {
 		task := &tasks[index]
 		task.Initialize(call.Shard, call.Request)
+		task.SetAccount(call.Account, call.ReservedSize)
 		task.Shard, task.Sink, task.Size = call.Shard, call.Sink, taskOverhead
+		task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad
 		for _, operation := range call.Request.Operations {
 			task.Size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
 		}
@@ -62,18 +77,24 @@ func (n *Node) Submit(calls []Call) {
 		if workerMask&(1<<index) == 0 {
 			continue
 		}
-		for _, task := range w.admitTasks(tasks) {
-			response := kv.NewRefusal(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "the node has too many requests in progress")
+		for _, refused := range w.admitTasks(tasks) {
+			response := kv.NewTransientRefusal(refused.reason, "the node has too many requests in progress")
 			if s.ctx.Err() != nil {
-				response = replica.NewRedirect(0)
+				response = shard.NewRedirect(0)
 			}
-			Call{Request: task.Request, Sink: task.Sink}.reply(response)
+			n.CountRefusal(response.Error.Reason)
+			Call{Request: refused.task.Request, Sink: refused.task.Sink}.reply(response)
 		}
 	}
 }
 
+type refusedTask struct {
+	task   *shard.Task
+	reason onelogv1.RefusalReason
+}
+
 // admitTasks queues the tasks of this worker's shards, and returns those that it refuses.
-func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
+func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 	w.mutex.Lock()
 	for index := range tasks {
 		task := &tasks[index]
@@ -84,8 +105,12 @@ func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
 		if task.Shard == keyspace.MetadataShard {
 			countLimit, byteLimit = maxAdmittedCount, 2*w.queueLimit
 		}
-		if w.closed || w.admittedCount >= countLimit || w.admittedBytes >= byteLimit || (task.Request.Scan != nil && !w.store.admitScan()) {
-			refused = append(refused, task)
+		if w.closed || w.admittedCount >= countLimit || w.admittedBytes >= byteLimit {
+			refused = append(refused, refusedTask{task, request.ReasonWorkerLimit})
+			continue
+		}
+		if task.Request.Scan != nil && !w.store.admitScan() {
+			refused = append(refused, refusedTask{task, request.ReasonScanLimit})
 			continue
 		}
 		w.admittedCount++
@@ -94,7 +119,6 @@ func (w *worker) admitTasks(tasks []replica.Task) (refused []*replica.Task) {
 	}
 	w.mutex.Unlock()
 	w.signal()
-	w.store.node.metrics.refusedCount.Add(uint64(len(refused)))
 	return refused
 }
 

@@ -9,15 +9,21 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/replica"
-	"github.com/dorellpay/onelog/internal/wakeup"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// idleInterval is the time between ticks while no replica has a timeout running.
-const idleInterval = time.Second
+const (
+	// idleInterval is the time between ticks while no replica has a timeout running.
+	idleInterval = time.Second
+	// taskQuotaBytes is about 200 small tasks. It bounds the time for which a hot
+	// shard keeps the worker from its other shards.
+	taskQuotaBytes = 128 << 10
+)
 
 type frame struct {
 	nodeID   uint32
@@ -28,19 +34,20 @@ type frame struct {
 type inbox struct {
 	frames  []frame
 	reads   []readJob
-	tasks   []*replica.Task
+	tasks   []*shard.Task
 	actions []func()
 }
 
 // heldResponse is a Raft response that waits for a ticket of the log.
 type heldResponse struct {
-	ticket   uint64
-	replica  *replica.Replica
+	ticket uint64
+	// replica is nil for the acknowledgement of a stream's batch.
+	replica  *consensus.Group
 	response wire.Message
 }
 
 type reply struct {
-	task     *replica.Task
+	task     *shard.Task
 	response *onelogv1.Response
 }
 
@@ -51,13 +58,16 @@ type worker struct {
 	store      *store
 	index      int
 	queueLimit int
-	wake       chan struct{}
+	loop       *eventloop.Loop
 	loadSlots  *semaphore.Weighted
 	// awaitsLog is set while responses or output wait for a sync.
 	awaitsLog atomic.Bool
 	// ready is set if every replica that this worker should host is serving.
 	ready         atomic.Bool
 	memtableBytes atomic.Int64
+	// servedCount counts the replies without an error.
+	servedCount     atomic.Uint64
+	isLightlyLoaded atomic.Bool
 	// stopped is closed when the worker's goroutine has ended.
 	stopped chan struct{}
 
@@ -80,7 +90,7 @@ type worker struct {
 	links, unsent []*link
 
 	spare   inbox
-	scratch replica.Scratch
+	scratch shard.Scratch
 	message wire.Message
 	batch   logstore.Batch
 	// held is in ticket order. The responses from submittedCount on have no ticket yet.
@@ -89,28 +99,32 @@ type worker struct {
 	replies        []reply
 	fetches        []readItem
 	flusher        flusher
-	pacer          pacer
+	reclaimer      reclaimer
+	streams        *consensus.StreamSet
 
 	// now is the monotonic time at the start of the cycle, in milliseconds.
 	now       int64
 	nextAudit int64
+	// clusterTime is the result of GetClusterTime while now is clusterTimeAt.
+	clusterTime   uint64
+	clusterTimeAt int64
+	// sealTimeout is the time from the start of the cycle until a stream's batch is due.
+	sealTimeout time.Duration
 	// hadInput is set if anything happened since the last tick.
 	hadInput bool
 }
 
 func newWorker(s *store, index int) *worker {
 	w := &worker{
-		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), wake: make(chan struct{}, 1), loadSlots: semaphore.NewWeighted(maxLoadCount),
+		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), loop: eventloop.New(), loadSlots: semaphore.NewWeighted(maxLoadCount),
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
 	}
 	w.flusher.initialize(s.config)
-	w.pacer = pacer{maxPause: s.config.MaxCyclePause, syncTimer: time.NewTimer(0)}
+	w.streams = consensus.NewStreamSet(w)
 	return w
 }
 
-func (w *worker) signal() {
-	wakeup.Signal(w.wake)
-}
+func (w *worker) signal() { w.loop.Wake() }
 
 func (w *worker) signalDurable() {
 	if w.awaitsLog.Load() {
@@ -159,40 +173,34 @@ func (w *worker) receiveFrame(received frame) {
 
 func (w *worker) run() {
 	defer close(w.stopped)
-	w.scratch.Evaluation.MayContain = w.store.engine.MayContain
+	defer w.loop.Close()
+	defer context.AfterFunc(w.store.ctx, w.signal)()
+	w.scratch.Evaluation.MayContain, w.scratch.Evaluation.Cache = w.store.engine.MayContain, w.store.records
 	w.applyTopology()
-	timer, idle := time.NewTimer(0), false
-	defer timer.Stop()
-	done := w.store.ctx.Done()
-	for {
-		ticks := false
-		select {
-		case <-w.wake:
-		case <-w.pacer.syncTimer.C:
-		case <-timer.C:
-			ticks = true
-		case <-done:
+	startTime, isIdle := time.Now(), false
+	for now, tickTime := time.Duration(0), time.Duration(0); ; {
+		w.loop.Poll(min(tickTime-now, w.sealTimeout))
+		if w.store.ctx.Err() != nil {
 			w.deactivateReplicas()
 			return
 		}
-		w.now = w.store.transport.GetElapsedMilli()
-		w.pacer.beginInput()
+		previous := now
+		if w.now, now = w.store.transport.GetElapsedMilli(), time.Since(startTime); now-previous > maxCycleGap {
+			w.checkFenceAfterPause()
+		}
+		w.streams.SetTime(now)
 		w.handleInput()
-		if ticks {
-			idle = !w.handleTick()
+		if now >= tickTime {
+			if isIdle, tickTime = !w.handleTick(), now+consensus.TickInterval; isIdle {
+				tickTime = now + idleInterval
+			}
+		} else if isIdle && w.hadInput {
+			isIdle, tickTime = false, now+consensus.TickInterval
 		}
-		if !ticks && w.pacer.defersOutput(w) {
-			w.dispatchFetches()
-			w.deliverReplies()
-		} else {
+		w.produceOutput()
+		// The log is being written meanwhile.
+		if w.streams.ScheduleApplies() {
 			w.produceOutput()
-			w.pacer.endCycle(w)
-		}
-		if idle && !w.hadInput && ticks {
-			timer.Reset(idleInterval)
-		} else if idle || ticks {
-			idle = false
-			timer.Reset(replica.TickInterval)
 		}
 	}
 }
@@ -233,18 +241,31 @@ func (w *worker) runTasks(input *inbox) {
 				hosted.runnable, w.runnable = true, append(w.runnable, hosted)
 			}
 		} else {
-			w.Reply(task, replica.NewRedirect(w.store.getPreferredNode(task.Shard)))
+			w.Reply(task, shard.NewRedirect(w.store.getPreferredNode(task.Shard)))
 		}
 	}
-	w.runnable = slices.DeleteFunc(w.runnable, func(hosted *hostedReplica) bool {
-		hosted.runnable = hosted.StartTasks()
-		w.markShardDirty(hosted.GetShard())
-		return !hosted.runnable
-	})
+	// With a fixed quota, a hot shard would fall behind whenever the others lengthen the cycle.
+	// So the shards with a backlog get as much again as the others have taken.
+	if otherBytes := w.startTasks(taskQuotaBytes); len(w.runnable) > 0 {
+		w.startTasks(otherBytes / len(w.runnable))
+	}
 	if len(w.runnable) > 0 {
 		w.hadInput = true
 		w.signal()
 	}
+}
+
+// startTasks gives each runnable shard a quota, and returns the bytes of those that needed no more.
+func (w *worker) startTasks(quotaBytes int) (finishedBytes int) {
+	w.runnable = slices.DeleteFunc(w.runnable, func(hosted *hostedReplica) bool {
+		startedBytes, hasBacklog := hosted.StartTasks(quotaBytes)
+		if hosted.runnable = hasBacklog; !hasBacklog {
+			finishedBytes += startedBytes
+		}
+		w.markShardDirty(hosted.GetShard())
+		return !hasBacklog
+	})
+	return finishedBytes
 }
 
 func (w *worker) handleFrame(received frame) {
@@ -254,7 +275,13 @@ func (w *worker) handleFrame(received frame) {
 		if w.store.getWorkerIndex(shard) != w.index {
 			continue
 		}
-		if err := wire.DecodeMessage(shard, body, m); err != nil || shard > w.store.shardCount {
+		err := wire.DecodeMessage(shard, body, m)
+		if err == nil && wire.IsStreamMessage(m.Kind) {
+			if err = source.handleStreamMessage(m); err == nil {
+				continue
+			}
+		}
+		if err != nil || shard > w.store.shardCount {
 			w.store.logger.Error("dropped a malformed frame", "peer_node_id", received.nodeID, "shard", shard)
 			return
 		}
@@ -264,11 +291,11 @@ func (w *worker) handleFrame(received frame) {
 			// Processing at once finds the replica's state still in the CPU cache.
 			if hosted.HandleMessage(source, m); hosted.HasOutput() {
 				w.processReplica(hosted)
-			} else if replica.IsFromLeader(m.Kind) {
+			} else if consensus.IsFromLeader(m.Kind) {
 				// A steady follower applies entries without any output.
 				w.flusher.updateUsage(hosted)
 			}
-		case replica.IsFromLeader(m.Kind) && m.To > w.getHighestReplicaID(shard):
+		case consensus.IsFromLeader(m.Kind) && m.To > w.getHighestReplicaID(shard):
 			source.SendMessage(&wire.Message{Kind: wire.KindReplicaMissing, Shard: shard, From: m.To, To: m.From, Term: m.Term})
 		}
 	}
@@ -279,6 +306,10 @@ func (w *worker) releaseResponses() {
 	durableTicket, count := w.store.log.GetDurableTicket(), 0
 	for ; count < w.submittedCount && w.held[count].ticket <= durableTicket; count++ {
 		held := &w.held[count]
+		if held.replica == nil {
+			w.streams.ReleaseAcknowledgement()
+			continue
+		}
 		held.replica.ReleaseResponse(&held.response)
 		if held.response.To == held.replica.GetID() {
 			w.markShardDirty(held.replica.GetShard())
@@ -314,13 +345,17 @@ func (w *worker) produceOutput() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 
-	if !w.pacer.delaysSync(w) {
-		w.submitBatch()
-	}
+	w.sealTimeout = w.streams.SealBatches()
 	for _, destination := range w.unsent {
 		destination.flushMessages()
 	}
 	w.unsent = w.unsent[:0]
+	if w.streams.CanDelaySubmission(len(w.held) - w.submittedCount) {
+		// Earlier submissions may wait for this loop to start their write.
+		w.store.log.SubmitAsync(&logstore.Batch{}, w.loop)
+	} else {
+		w.submitBatch()
+	}
 	w.dispatchFetches()
 	w.deliverReplies()
 	if w.flusher.isUrgent() {
@@ -330,13 +365,9 @@ func (w *worker) produceOutput() {
 
 // submitBatch hands the appends to the log, and returns a ticket that covers them.
 func (w *worker) submitBatch() uint64 {
-	w.awaitsLog.Store(len(w.held) > 0 || !w.batch.IsEmpty() || w.pacer.isSyncing(w))
-	w.pacer.endDelay()
-	hasRecords := !w.batch.IsEmpty()
-	ticket := w.store.log.Submit(&w.batch)
-	if hasRecords {
-		w.pacer.recordSubmission(ticket, w.now)
-	}
+	w.awaitsLog.Store(len(w.held) > 0 || !w.batch.IsEmpty())
+	ticket := w.store.log.SubmitAsync(&w.batch, w.loop)
+	w.streams.RecordSubmission()
 	for ; w.submittedCount < len(w.held); w.submittedCount++ {
 		w.held[w.submittedCount].ticket = ticket
 	}
@@ -350,12 +381,15 @@ func (w *worker) deliverReplies() {
 	if len(w.replies) == 0 {
 		return
 	}
-	size := 0
+	size, servedCount := 0, uint64(0)
 	for _, finished := range w.replies {
+		servedCount += countIf(finished.response.Error == nil)
 		size += finished.task.Size
 		finished.response.Id = finished.task.Request.Id
 		finished.task.Sink.Reply(finished.response)
+		finished.task.ReleaseMemory()
 	}
+	w.servedCount.Add(servedCount)
 	w.mutex.Lock()
 	w.admittedCount -= len(w.replies)
 	w.admittedBytes -= size

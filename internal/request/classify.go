@@ -2,6 +2,7 @@ package request
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -54,11 +55,11 @@ func GetConsistency(request *onelogv1.Request) onelogv1.Consistency {
 	return request.Consistency
 }
 
-// GetPayloadSize returns the sum of request's keys, values and expected values.
+// GetPayloadSize returns the sum of request's keys, values, expected values and lists of versions.
 func GetPayloadSize(request *onelogv1.Request) int {
 	size := len(request.Scan.GetPrefix()) + len(request.Scan.GetStartAfter())
 	for _, operation := range request.Operations {
-		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
+		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + 8*len(operation.ExpectedVersions)
 	}
 	return size
 }
@@ -81,6 +82,11 @@ func ConvertDuration(name string, duration time.Duration) (uint64, *onelogv1.Err
 		return 0, NewInvalidError("%s %v is not positive", name, duration)
 	}
 	return uint64((duration-1)/time.Millisecond) + 1, nil
+}
+
+// ConvertTimeout rounds a remaining time up to the range of Request.timeout_ms, in which 0 would mean "none".
+func ConvertTimeout(remaining time.Duration) uint32 {
+	return uint32(min(max((remaining-1)/time.Millisecond+1, 1), math.MaxUint32))
 }
 
 // FormatCode returns the short name of code, such as "too_large".

@@ -12,6 +12,8 @@ const (
 	MaxImportedVersion = 1 << 62
 	// maxVersionCounter admits the counter of a shard that has imported MaxImportedVersion.
 	maxVersionCounter = 1 << 63
+	// UnassignedVersion is beyond the reach of every version counter.
+	UnassignedVersion = 1<<64 - 1
 	// FingerprintSize is the length of the digest that precedes the response in an idempotency record.
 	FingerprintSize = 16
 	// maxIdempotencyRecordSize fits a response with the largest amount of values.

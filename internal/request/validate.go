@@ -17,6 +17,8 @@ const (
 	MaxValueSize          = 1 << 20
 	MaxOperationCount     = 128
 	MaxIdempotencyKeySize = 256
+	// MaxExpectedVersionCount bounds Operation.expected_versions.
+	MaxExpectedVersionCount = 64
 	// MaxRequestSize bounds the sum of a request's keys, values and expected values.
 	MaxRequestSize = 4 << 20
 	// MaxBatchRequestCount and MaxBatchOperationCount bound one RequestBatch.
@@ -133,7 +135,7 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 
 func validateCondition(operation *onelogv1.Operation) *onelogv1.Error {
 	switch condition := operation.Condition; {
-	case condition < onelogv1.Condition_CONDITION_NONE || condition > onelogv1.Condition_CONDITION_VALUE:
+	case condition < onelogv1.Condition_CONDITION_NONE || condition > onelogv1.Condition_CONDITION_VERSION_NOT_IN:
 		return NewInvalidError("condition %d is unknown", condition)
 	case condition != onelogv1.Condition_CONDITION_NONE && operation.Type != Put && operation.Type != Delete:
 		return NewInvalidError("a condition applies only to a put or delete")
@@ -141,6 +143,10 @@ func validateCondition(operation *onelogv1.Operation) *onelogv1.Error {
 		return NewInvalidError("expected_version requires CONDITION_VERSION")
 	case condition != onelogv1.Condition_CONDITION_VALUE && len(operation.ExpectedValue) > 0:
 		return NewInvalidError("expected_value requires CONDITION_VALUE")
+	case (condition >= onelogv1.Condition_CONDITION_VERSION_IN) != (len(operation.ExpectedVersions) > 0):
+		return NewInvalidError("expected_versions and CONDITION_VERSION_IN or CONDITION_VERSION_NOT_IN require each other")
+	case len(operation.ExpectedVersions) > MaxExpectedVersionCount:
+		return NewTooLargeError("count of expected_versions", len(operation.ExpectedVersions), MaxExpectedVersionCount)
 	}
 	return nil
 }
@@ -163,8 +169,11 @@ func validateWrite(request *onelogv1.Request) *onelogv1.Error {
 		if len(idempotency.Key) == 0 {
 			return NewInvalidError("idempotency key is empty, expected 1 to %d bytes", MaxIdempotencyKeySize)
 		}
-		if len(idempotency.Key) > MaxIdempotencyKeySize {
-			return NewTooLargeError("idempotency key size in bytes", len(idempotency.Key), MaxIdempotencyKeySize)
+		if size := max(len(idempotency.Key), len(idempotency.AlternateKey)); size > MaxIdempotencyKeySize {
+			return NewTooLargeError("idempotency key size in bytes", size, MaxIdempotencyKeySize)
+		}
+		if idempotency.StoreUnderAlternateKey && len(idempotency.AlternateKey) == 0 {
+			return NewInvalidError("store_under_alternate_key requires alternate_key")
 		}
 		if idempotency.RetentionMs > maxTTLMs {
 			return NewInvalidError("retention_ms %d exceeds the limit of %d (100 years)", idempotency.RetentionMs, maxTTLMs)

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -21,14 +22,13 @@ const (
 	maxSessionLifetime = request.MaxSessionLifetime - 5*time.Minute
 	sessionMargin      = 10 * time.Second
 	// maxSessionSize bounds the encoded session field of a request.
-	maxSessionSize = 44
+	maxSessionSize = 55
 	// callOverhead estimates the memory of a call apart from its encoded request.
 	callOverhead = 512
 
 	immediateRetryCount   = 2
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 80 * time.Millisecond
-	maxOverloadRetryDelay = 640 * time.Millisecond
 	maxOverloadRetryCount = 5
 
 	// A retry after a refusal for overload costs retryCost, and a successful
@@ -47,8 +47,10 @@ type call struct {
 	shard *shard
 	// callerID is the request's own ID. Each attempt overrides it.
 	callerID uint64
-	// encoded is the request with its identity. It is constant after addCall.
+	// encoded is the request with its identity. It is constant during an attempt.
 	encoded []byte
+	// requestSize is the part of encoded that precedes the router's session.
+	requestSize int
 
 	// state is twice the number of the current attempt, plus 1 once it is sent.
 	// A link sends only after changing it, so a withdrawn attempt is never sent.
@@ -60,14 +62,17 @@ type call struct {
 	// sequence is the shard's next sequence number when the call was added.
 	sequence uint64
 	// expiresAt is 0 unless the router supplies the session.
-	expiresAt          time.Duration
+	expiresAt time.Duration
+	// deadline is that of ctx, or 0.
+	deadline           time.Duration
 	startedAt, retryAt time.Duration
 	dispatchedAt       time.Duration
 
 	// response is the latest refusal, and finally the result.
-	response                    *onelogv1.Response
-	failureCount, overloadCount int32
+	response                                  *onelogv1.Response
+	failureCount, overloadCount, renewalCount int32
 
+	slot                    uint16
 	isRead, acceptsFollower bool
 	// isRepeatable is false for a write without identity.
 	isRepeatable bool
@@ -87,26 +92,29 @@ type attempt struct {
 	// id is the request ID on the stream.
 	id               uint64
 	allowsForwarding bool
+	// largeSize is 0 for a request below minLargeSize.
+	largeSize int32
 }
 
 func (a attempt) markSent() bool  { return a.call.state.CompareAndSwap(2*a.number, 2*a.number+1) }
 func (a attempt) isCurrent() bool { return a.call.state.Load()/2 == a.number }
 
-func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response), now time.Duration) *call {
-	c := &call{ctx: ctx, done: done, callerID: message.Id, startedAt: now, isRead: request.IsRead(message)}
+func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot uint16, done func(*onelogv1.Response), now time.Duration) *call {
+	c := &call{ctx: ctx, done: done, callerID: message.Id, slot: slot, startedAt: now, isRead: request.IsRead(message)}
 	c.acceptsFollower = request.GetConsistency(message) != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	c.isRepeatable = c.isRead || request.HasIdentity(message)
+	if deadline, ok := ctx.Deadline(); ok {
+		// A deadline without a monotonic reading counts from the present wall clock, which may have stepped since the start.
+		present := time.Now()
+		c.deadline = max(present.Sub(r.startTime)+min(deadline.Sub(present), math.MaxInt64/2), 1)
+	}
 	size := message.SizeVT()
 	capacity := size
 	if !c.isRepeatable && !r.config.IsForwarder {
-		lifetime := minSessionLifetime
-		if deadline, ok := ctx.Deadline(); ok {
-			lifetime = min(max(deadline.Sub(r.startTime)-now, lifetime), maxSessionLifetime)
-		}
-		c.isRepeatable, c.expiresAt = true, now+lifetime
+		c.isRepeatable, c.expiresAt = true, now+min(max(c.deadline-now, minSessionLifetime), maxSessionLifetime)
 		capacity += maxSessionSize
 	}
-	c.encoded = make([]byte, size, capacity)
+	c.encoded, c.requestSize = make([]byte, size, capacity), size
 	// Marshaling into a buffer of the right size cannot fail.
 	_, _ = message.MarshalToSizedBufferVT(c.encoded)
 	return c
@@ -166,6 +174,10 @@ func getBackoff(failureCount int32, limit time.Duration) time.Duration {
 // taken effect. A refusal describes its own attempt only, so it stays unknown
 // unless every attempt gets the same refusal.
 func KeepUnknown(response *onelogv1.Response) {
+	if response.Error != nil {
+		// The caller must not renew the session.
+		response.Error.ShardTime = nil
+	}
 	switch response.GetError().GetCode() {
 	case onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW,
 		onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH:

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/server/servertest"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -248,5 +248,43 @@ func TestNew_SkipsSilentAndEmptyEndpoints(t *testing.T) {
 		f.Topology.Store(nil)
 		_, err := client.New(t.Context(), client.Config{Endpoints: []string{servertest.GetAddress(1)}, DialContext: f.Network.Dial})
 		require.ErrorContains(t, err, "has not joined a cluster")
+	})
+}
+
+func TestSubmit_ReplaysTheBacklogsOfAllShardsOldestFirst(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.PowerOff()
+		f.SetHandler(servertest.NewLeaderHandler(0))
+		var responses []<-chan *onelogv1.Response
+		for range 3 {
+			responses = append(responses, f.submitWrites(1, 1, time.Second), f.submitWrites(2, 1, time.Second))
+			time.Sleep(150 * time.Millisecond)
+		}
+		shards := make(chan uint32, len(responses))
+		f.SetHandler(func(a servertest.Attempt) {
+			if a.NodeID == 3 && a.IsWrite() {
+				shards <- a.Shard
+			}
+			servertest.NewLeaderHandler(3)(a)
+		})
+		for _, response := range responses {
+			requireAppliedBy(t, 3, <-response)
+		}
+		for range 3 {
+			require.ElementsMatch(t, []uint32{1, 2}, []uint32{<-shards, <-shards})
+		}
+	})
+}
+
+// A new leader answers probes only after the backlogs of its other shards.
+func TestSubmit_FollowsHintWithoutProbeWhenLeaderIsSilent(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.PowerOff()
+		f.SetHandler(func(a servertest.Attempt) {
+			if a.NodeID != 3 || a.IsWrite() {
+				servertest.NewLeaderHandler(3)(a)
+			}
+		})
+		requireAppliedBy(t, 3, f.sendWrite(1, 400*time.Millisecond))
 	})
 }

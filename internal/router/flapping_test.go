@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/server/servertest"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
 
 // Two nodes that pause and resume answer their pings late, but nothing is saturated.

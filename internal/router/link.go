@@ -2,15 +2,19 @@ package router
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -22,12 +26,19 @@ const (
 	// silenceTimeout later, its connection is replaced. After a partition, TCP's
 	// retransmission backoff would keep it silent for about as long again.
 	silenceTimeout = 2 * time.Second
-	// reconnectDelay separates a stream's failure from the next stream.
-	reconnectDelay = 100 * time.Millisecond
+	// reconnectDelay separates a stream's failure from the next stream. While the node
+	// does not answer, the delay grows to maxReconnectDelay.
+	reconnectDelay, maxReconnectDelay = 100 * time.Millisecond, 800 * time.Millisecond
+	// descriptorDelay follows a dial that failed at the process's limit of open files.
+	descriptorDelay = 2 * time.Second
+	// maxNewLinkCount exceeds the replicas that a shard can lose.
+	maxNewLinkCount = 3
+	// connectTimeout lasts until the node's first message.
+	connectTimeout = 3 * time.Second
 )
 
-// link is the stream to one node. It connects on first use, and from then on
-// reconnects by itself. An unusable link gets no new attempts, which bounds its
+// link is the stream to one node. It connects on first use, and reconnects
+// while calls or probes need it. An unusable link gets no new attempts, which bounds its
 // queue. It becomes usable again with the next message from the node.
 type link struct {
 	router  *Router
@@ -38,16 +49,26 @@ type link struct {
 
 	// unusableSince is 0 while the link is usable. pingedAt is 0 unless a ping
 	// is outstanding.
-	unusableSince, receivedAt, pingedAt, hastenedAt atomic.Int64
-	connection                                      atomic.Pointer[grpc.ClientConn]
-	failure                                         atomic.Pointer[error]
+	unusableSince, receivedAt, pingedAt atomic.Int64
+	// probedAt and disputedUntil concern the shards that the node is believed to lead.
+	probedAt, disputedUntil atomic.Int64
+	// successor is the latest leader that one of those shards has found while the link was unusable.
+	successor atomic.Pointer[link]
+	// clockSteps counts the steps of clockStep in the times that batches carry.
+	clockSteps atomic.Uint64
+	// A reconnection waits for connectionRequest. backoffSkip ends the delay before it.
+	connectionRequest, backoffSkip chan struct{}
+	failure                        atomic.Pointer[error]
 
 	startOnce sync.Once
+	// isStarted is set by startLink, and isNew until the node's first message or the first failure.
+	isStarted, isNew atomic.Bool
 	// mutex is on every caller's path, so no loop runs under it.
 	mutex sync.Mutex
 	// trigger is nil until the link has started.
 	trigger    *rpc.BatchTrigger
 	queue      []attempt
+	window     largeWindow
 	needsPing  bool
 	isDraining bool
 	// dropConnection ends the current connection. It is nil until the first dial.
@@ -57,7 +78,7 @@ type link struct {
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {
-	l := &link{router: router, nodeID: nodeID, address: address}
+	l := &link{router: router, nodeID: nodeID, address: address, connectionRequest: make(chan struct{}, 1), backoffSkip: make(chan struct{}, 1)}
 	l.ctx, l.cancel = context.WithCancel(router.ctx)
 	return l
 }
@@ -85,7 +106,7 @@ func (l *link) retireLink() {
 }
 
 func (l *link) getFailure() *onelogv1.Error {
-	return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d at %s: %v", l.nodeID, l.address, *l.failure.Load())
+	return request.NewRefusalError(request.ReasonConnectionFailed, fmt.Sprintf("node %d at %s: %v", l.nodeID, l.address, *l.failure.Load()))
 }
 
 // startLink is called with a shard's mutex held and the router open, so Close cannot
@@ -93,14 +114,24 @@ func (l *link) getFailure() *onelogv1.Error {
 func (l *link) startLink() {
 	l.startOnce.Do(func() {
 		l.trigger = rpc.NewBatchTrigger()
+		l.isStarted.Store(true)
+		l.isNew.Store(true)
+		l.router.newLinkCount.Add(1)
+		l.router.startedLinkCount.Add(1)
 		l.router.group.Go(l.runStreams)
 	})
+}
+
+func (l *link) endFirstDial() {
+	if l.isNew.Swap(false) {
+		l.router.newLinkCount.Add(-1)
+	}
 }
 
 // enqueueAttempt queues an attempt on a started link.
 func (l *link) enqueueAttempt(a attempt) {
 	l.mutex.Lock()
-	l.queue = append(l.queue, a)
+	l.queue = l.window.addAttempt(l.queue, a)
 	mustFire := l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
 	l.mutex.Unlock()
 	if mustFire {
@@ -112,13 +143,14 @@ func (l *link) enqueueAttempt(a attempt) {
 func (l *link) checkLiveness(now time.Duration) {
 	timeout := l.router.saturation.scaleTimeout(pingTimeout, now)
 	if pingedAt := time.Duration(l.pingedAt.Load()); pingedAt != 0 && now-pingedAt < timeout ||
-		!l.isUsable() || now-time.Duration(l.receivedAt.Load()) < pingDelay {
+		!l.isUsable() || now-time.Duration(l.receivedAt.Load()) < l.router.saturation.getPingDelay() {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.pingedAt.CompareAndSwap(0, int64(now)) {
 		l.needsPing = true
+		l.router.pingCount.Add(1)
 		l.trigger.Fire()
 	} else if pingedAt := l.pingedAt.Load(); now-time.Duration(pingedAt) >= timeout {
 		l.markUnusable(now)
@@ -134,6 +166,11 @@ func (l *link) checkLiveness(now time.Duration) {
 // acceptsProbe is false while an earlier probe or ping is overdue, so a silent
 // or saturated node gets one burst of probes per round trip.
 func (l *link) acceptsProbe(now time.Duration) bool {
+	if !l.isStarted.Load() {
+		// If most first dials are pending, the client or its network is slow, and more dials would add to that.
+		newCount := l.router.newLinkCount.Load()
+		return (newCount < maxNewLinkCount || 2*newCount <= l.router.startedLinkCount.Load()) && !l.router.lacksDescriptors(now)
+	}
 	pingedAt := time.Duration(l.pingedAt.Load())
 	if pingedAt == 0 {
 		return true
@@ -142,48 +179,61 @@ func (l *link) acceptsProbe(now time.Duration) bool {
 	return now-pingedAt < sweepInterval/2
 }
 
-// skipReconnectBackoff skips gRPC's backoff when a peer reports the node as leader.
-func (l *link) skipReconnectBackoff(now time.Duration) {
-	previous := l.hastenedAt.Load()
-	if connection := l.connection.Load(); connection != nil &&
-		now-time.Duration(previous) >= reconnectDelay && l.hastenedAt.CompareAndSwap(previous, int64(now)) {
-		l.router.group.Go(func() { rpc.SkipBackoff(connection) })
+// skipReconnectBackoff runs when a peer reports the node as leader.
+func (l *link) skipReconnectBackoff() {
+	wakeup.Signal(l.backoffSkip)
+	l.requestConnection()
+}
+
+// requestConnection runs when a call or a probe would have used the link. It does nothing for a nil link.
+func (l *link) requestConnection() {
+	if l != nil {
+		wakeup.Signal(l.connectionRequest)
 	}
 }
 
 func (l *link) runStreams() {
-	// Only the first stream has attempts waiting for it, and must fail fast.
-	for waitsForReady := false; !waitsForReady || l.ctx.Err() == nil; {
-		connection, err := l.router.config.Dial(l.address)
-		if err != nil {
-			l.failAttempts(err)
+	for backoff := time.Duration(0); ; backoff = min(2*backoff+reconnectDelay, maxReconnectDelay-reconnectDelay) {
+		receivedAt := l.receivedAt.Load()
+		if l.failAttempts(l.runStream()); l.receivedAt.Load() != receivedAt {
+			backoff = 0
+		}
+		delay := reconnectDelay
+		if errors.Is(*l.failure.Load(), syscall.EMFILE) {
+			delay = descriptorDelay
+		}
+		if clock.Sleep(l.ctx, delay) != nil {
 			return
 		}
-		ctx, drop := context.WithCancel(l.ctx)
-		l.connection.Store(connection)
-		l.mutex.Lock()
-		l.dropConnection = drop
-		l.mutex.Unlock()
-		for ; !waitsForReady || ctx.Err() == nil; waitsForReady = true {
-			l.failAttempts(l.runStream(ctx, connection, waitsForReady))
-			_ = clock.Sleep(ctx, reconnectDelay)
+		select {
+		case <-time.After(backoff - rand.N(backoff/4+1)):
+		case <-l.backoffSkip:
+		case <-l.ctx.Done():
+			return
 		}
-		// Closing waits for a blocked write.
-		l.router.group.Go(func() { _ = connection.Close() })
+		select {
+		case <-l.connectionRequest:
+		case <-l.ctx.Done():
+			return
+		}
 	}
 }
 
 // failAttempts returns all attempts to their shards after the stream has ended.
 func (l *link) failAttempts(err error) {
 	now := l.router.getNow()
+	l.endFirstDial()
 	l.failure.Store(&err)
 	l.markUnusable(now)
+	if errors.Is(err, syscall.EMFILE) {
+		l.router.lacksDescriptorsUntil.Store(int64(now + descriptorDelay))
+	}
+	l.disputeLeadership(now)
 	l.mutex.Lock()
-	attempts := l.queue
-	l.queue, l.isDraining = nil, false
+	attempts := slices.Concat(l.queue, l.window.waiting.Drain())
+	l.queue, l.window, l.isDraining = nil, largeWindow{}, false
 	l.trigger.Reset()
 	l.mutex.Unlock()
-	for _, a := range l.inFlight.takeAll(attempts) {
-		a.call.shard.handleResponse(a, l, nil, now)
-	}
+	attempts = l.inFlight.takeAll(attempts)
+	l.deliverResponses(attempts, make([]*onelogv1.Response, len(attempts)), now)
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -22,8 +23,14 @@ const (
 	relayLatencyFactor = 16
 	// maxProbeBackoff limits that delay until pings are late too.
 	maxProbeBackoff = 125 * time.Millisecond
-	// wideSearchDelay is the wait after which the placement is suspected to be stale.
+	// wideSearchDelay is the wait after which an election is overdue, and the placement is suspected to be stale.
 	wideSearchDelay = 500 * time.Millisecond
+	// Until a leader is disputed, its shards share the probes of one. A dispute lasts for disputeDuration.
+	disputeDuration = time.Second
+	// maxSharedProbeTime bounds how long a shard relies on the probes of others.
+	maxSharedProbeTime = 2 * time.Second
+	// replaySpeed paces the calls that waited for a leader: see adoptLeader.
+	replaySpeed = 2
 	// relayDelay is how long a leader must be unusable before another node is
 	// asked to forward to it. relayDuration is how long that decision holds.
 	relayDelay    = 450 * time.Millisecond
@@ -37,11 +44,19 @@ func (s *shard) probeReplicas(now time.Duration, isUrgent bool) {
 	interval := min(waited/slowProbeDivisor, maxSlowProbeInterval)
 	// A candidate holds probes during its election, so only late pings prove saturation.
 	backoff := min(probeLatencyFactor*s.probeLatency, maxSlowProbeInterval, s.router.saturation.scaleTimeout(maxProbeBackoff, now))
-	if isUrgent {
-		interval = min(max(waited/urgentProbeDivisor, sweepInterval/2), maxUrgentProbeInterval)
+	if isUrgent && waited <= wideSearchDelay {
+		// An election is about to end, so each sweep probes.
+		interval = sweepInterval / 2
+	} else if isUrgent {
+		interval = min(waited/urgentProbeDivisor, maxUrgentProbeInterval)
 	}
 	interval = max(interval, backoff)
 	if s.probedAt != 0 && now-s.probedAt < interval {
+		return
+	}
+	s.probeDueAt = now
+	isDisputed := s.leader.isDisputed(now)
+	if !isDisputed && min(waited, now-s.probedAt) < s.router.saturation.scaleTimeout(maxSharedProbeTime, now) && !s.leader.takeProbeTurn(now, interval) {
 		return
 	}
 	s.probedAt = now
@@ -49,11 +64,29 @@ func (s *shard) probeReplicas(now time.Duration, isUrgent bool) {
 	table := s.router.table.Load()
 	isCandidate := func(l *link) bool { return l != s.leader && l.acceptsProbe(now) }
 	s.sendProbe(table.findUsableLink(table.getReplicas(s.id), s.probeCursor, isCandidate), false, now)
-	if isUrgent && waited > wideSearchDelay {
+	if isUrgent && isDisputed && waited > wideSearchDelay {
 		// While a shard moves, its leader can be outside its placement.
 		s.router.reportStaleRouting()
 		s.sendProbe(table.findUsableLink(table.nodeIDs, s.probeCursor, isCandidate), false, now)
 	}
+}
+
+// isDisputed reports whether more than a delay suggests that the node no longer leads. It is true for a nil link.
+// A client among thousands has each call in another shard, so a probe per shard would multiply its load.
+func (l *link) isDisputed(now time.Duration) bool {
+	return l == nil || now < time.Duration(l.disputedUntil.Load()) || l.getDowntime(now) >= l.router.saturation.scaleTimeout(relayDelay, now)
+}
+
+func (l *link) disputeLeadership(now time.Duration) {
+	if l != nil && time.Duration(l.disputedUntil.Swap(int64(now+disputeDuration))) <= now {
+		l.router.requestSweep(now)
+	}
+}
+
+// takeProbeTurn reports whether interval has passed since the last probe for one of the node's shards.
+func (l *link) takeProbeTurn(now, interval time.Duration) bool {
+	probedAt := l.probedAt.Load()
+	return (probedAt == 0 || now-time.Duration(probedAt) >= interval) && l.probedAt.CompareAndSwap(probedAt, int64(now))
 }
 
 func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
@@ -63,9 +96,9 @@ func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
 	encoded, _ := (&onelogv1.Request{ProbeShardId: s.id}).MarshalVT()
 	s.router.probeCount.Add(1)
 	target.startLink()
-	target.enqueueAttempt(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
-	// The probe serves as a ping.
+	// The probe serves as a ping. Its answer clears pingedAt, and may arrive before enqueueAttempt returns.
 	target.pingedAt.CompareAndSwap(0, int64(now))
+	target.enqueueAttempt(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
 }
 
 func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv1.Response, now time.Duration) {
@@ -74,10 +107,12 @@ func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv
 		// One slow answer may come from a candidate that held the probe during its election.
 		latency := now - probe.startedAt
 		s.probeLatency, s.lastProbeLatency = min(latency, cmp.Or(s.lastProbeLatency, latency)), max(latency, 1)
+		if s.leader != nil && source != s.leader && failure.GetLeaderNodeId() != s.leader.nodeID {
+			s.leader.disputeLeadership(now)
+		}
 	}
 	if response.GetOutcome() == request.Applied || probe.followsHint && failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
-		s.leader, s.relay = source, nil
-		s.moveCalls(now, func(current *link) bool { return current != source })
+		s.adoptLeader(source, now)
 		return
 	}
 	if failure.GetLeaderNodeId() == 0 || probe.followsHint {
@@ -85,16 +120,45 @@ func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv
 	}
 	switch hinted := s.router.findLink(failure.LeaderNodeId); {
 	case hinted == nil:
+	case hinted.isUsable() && !s.leader.isUsable() && s.head != nil && s.head.failureCount < immediateRetryCount:
+		// The calls have no other node to go to, and a probe would queue behind the backlogs of other shards.
+		s.adoptLeader(hinted, now)
 	case hinted.isUsable():
 		if hinted != s.leader && hinted.acceptsProbe(now) {
 			s.sendProbe(hinted, true, now)
 		}
 	default:
-		hinted.skipReconnectBackoff(now)
+		hinted.skipReconnectBackoff()
 		if !s.router.config.IsForwarder && !s.leader.isUsable() && hinted.getDowntime(now) >= relayDelay+relayLatencyFactor*s.probeLatency {
 			s.leader, s.relay, s.relayUntil = hinted, source, now+relayDuration
 			s.moveCalls(now, func(current *link) bool { return !current.isUsable() })
 		}
+	}
+}
+
+// adoptLeader moves the calls to leader. Those that waited leave at replaySpeed times the rate of their
+// arrival. Otherwise the last shard's oldest call would wait for the backlogs of all other shards.
+func (s *shard) adoptLeader(leader *link, now time.Duration) {
+	for c := s.head; c != nil && s.leader != leader; c = c.next {
+		if delay := min(c.startedAt-s.head.startedAt, wideSearchDelay)/replaySpeed - sweepInterval; delay > 0 {
+			c.retryAt = max(c.retryAt, now+delay)
+		}
+	}
+	if s.leader != nil && !s.leader.isUsable() {
+		s.leader.successor.Store(leader)
+	}
+	s.leader, s.relay = leader, nil
+	s.moveCalls(now, func(current *link) bool { return current != leader })
+}
+
+// assumeSuccessor saves the probe of a shard that had no call when its leader failed. The shards of a
+// copyset have one successor, and a wrong guess costs one redirect.
+func (s *shard) assumeSuccessor(c *call) {
+	if s.leader == nil || s.callCount > 1 || c.failureCount > 0 || c.state.Load() > 0 || s.relay != nil {
+		return
+	}
+	if successor := s.leader.successor.Load(); successor.isUsable() && slices.Contains(s.router.table.Load().getReplicas(s.id), successor.nodeID) {
+		s.leader = successor
 	}
 }
 
@@ -126,7 +190,9 @@ func (r *Router) findLink(nodeID uint32) *link {
 func (t *table) findUsableLink(nodeIDs []uint32, start uint32, isCandidate func(*link) bool) *link {
 	count := uint32(len(nodeIDs))
 	for offset := range count {
-		if l := t.links[nodeIDs[(start%count+offset)%count]]; l.isUsable() && isCandidate(l) {
+		if l := t.links[nodeIDs[(start%count+offset)%count]]; !l.isUsable() {
+			l.requestConnection()
+		} else if isCandidate(l) {
 			return l
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/server/servertest"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
 
 // stallingConnection stops delivering once the generation has changed, as TCP

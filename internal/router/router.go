@@ -5,7 +5,8 @@
 // A request has at most one current attempt. A slow or silent node does not by
 // itself cause another one, because under saturation that would multiply the
 // load. Instead the router sends one probe per shard to other replicas, and
-// moves the shard's requests only when another node proves to be the leader.
+// moves the shard's requests only when another node proves to be the leader,
+// or a replica names one while theirs is unusable.
 // While a shard has no known leader, its requests wait here.
 //
 // Lock order: shard.mutex, then link.mutex or Router.mutex. No callback runs
@@ -22,10 +23,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -36,7 +36,7 @@ var errClosed = errors.New("client is closed")
 
 // Config configures a Router.
 type Config struct {
-	Dial func(address string) (*grpc.ClientConn, error)
+	Dialer rpc.Dialer
 	// IsForwarder marks a server's router. It adds no session identity, and never
 	// asks a node to forward, so a request is forwarded at most once.
 	IsForwarder bool
@@ -59,8 +59,12 @@ type Stats struct {
 	OverloadCount uint64
 	// ProbeCount counts queries for a shard's leader.
 	ProbeCount uint64
-	// BatchCount counts gRPC messages sent.
+	// BatchCount counts the messages sent.
 	BatchCount uint64
+	// PingCount counts the checks of a silent connection.
+	PingCount uint64
+	// ConnectionCount counts the attempts to open a stream.
+	ConnectionCount uint64
 }
 
 // Router is safe for concurrent use.
@@ -83,7 +87,9 @@ type Router struct {
 
 	mutex        sync.Mutex
 	activeShards []*shard
-	activated    chan struct{}
+	sweepTimer   *time.Timer
+	// sweepDueAt is 0 unless a sweep is scheduled.
+	sweepDueAt, sweepDelay time.Duration
 	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
 	hasConfirmedTime bool
 
@@ -91,8 +97,11 @@ type Router struct {
 	fullMessage      string
 	retryBudget      retryBudget
 	saturation       saturationDetector
+	// newLinkCount counts the links whose first dial is pending.
+	newLinkCount, startedLinkCount atomic.Int64
+	lacksDescriptorsUntil          atomic.Int64
 
-	retryCount, overloadCount, probeCount, batchCount atomic.Uint64
+	retryCount, overloadCount, probeCount, batchCount, pingCount, connectionCount atomic.Uint64
 }
 
 // New returns a router for the cluster that routing describes, which must have
@@ -109,7 +118,8 @@ func New(config Config, routing *onelogv1.Routing) *Router {
 		clientID:    max(binary.LittleEndian.Uint64(random[:]), 1),
 		startTime:   time.Now(),
 		shards:      make([]atomic.Pointer[shard], len(routing.Shards)),
-		activated:   make(chan struct{}, 1),
+		sweepTimer:  time.NewTimer(0),
+		sweepDelay:  sweepInterval,
 		fullMessage: fmt.Sprintf("unanswered requests exceed the limit of %d bytes", config.MaxOutstandingBytes),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
@@ -142,10 +152,12 @@ func (r *Router) Close() {
 // GetStats returns the router's counters.
 func (r *Router) GetStats() Stats {
 	return Stats{
-		RetryCount:    r.retryCount.Load(),
-		OverloadCount: r.overloadCount.Load(),
-		ProbeCount:    r.probeCount.Load(),
-		BatchCount:    r.batchCount.Load(),
+		RetryCount:      r.retryCount.Load(),
+		OverloadCount:   r.overloadCount.Load(),
+		ProbeCount:      r.probeCount.Load(),
+		BatchCount:      r.batchCount.Load(),
+		PingCount:       r.pingCount.Load(),
+		ConnectionCount: r.connectionCount.Load(),
 	}
 }
 
@@ -175,15 +187,10 @@ func (r *Router) Do(ctx context.Context, message *onelogv1.Request) *onelogv1.Re
 func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) *call {
 	slot, failure := request.ValidateContent(message)
 	if failure == nil {
-		if s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards)))); s.isFull() {
-			r.overloadCount.Add(1)
-			failure = &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: r.fullMessage}
-		} else if !s.getLimiter(request.IsRead(message)).admitCall() {
-			r.overloadCount.Add(1)
-			failure = &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "requests arrive faster than the shard answers them"}
-		} else {
+		s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards))))
+		if failure = s.admitCall(slot, request.IsRead(message)); failure == nil {
 			now := r.getNow()
-			c := r.newCall(ctx, message, done, now)
+			c := r.newCall(ctx, message, slot, done, now)
 			if failure = s.addCall(c, now); failure == nil {
 				return c
 			}
@@ -211,8 +218,13 @@ func (r *Router) getNow() time.Duration {
 	return time.Since(r.startTime) + 1
 }
 
+func (r *Router) lacksDescriptors(now time.Duration) bool {
+	return now < time.Duration(r.lacksDescriptorsUntil.Load())
+}
+
+// reportStaleRouting asks for no refresh that could open no connection.
 func (r *Router) reportStaleRouting() {
-	if r.config.OnStaleRouting != nil {
+	if r.config.OnStaleRouting != nil && !r.lacksDescriptors(r.getNow()) {
 		r.config.OnStaleRouting()
 	}
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/server/servertest"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -30,7 +31,7 @@ type fixture struct {
 
 func runTest(t *testing.T, test func(*testing.T, fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := fixture{Cluster: servertest.StartCluster(t), t: t}
+		f := fixture{Cluster: servertest.StartClusterWithBudget(t, node.DefaultMemoryBudget), t: t}
 		f.client = f.NewClient(client.Config{})
 		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
 		f.TakeWrites()
@@ -81,6 +82,9 @@ func requireFailure(t *testing.T, outcome onelogv1.Outcome, code onelogv1.ErrorC
 	t.Helper()
 	require.Equal(t, outcome, response.Outcome, response.Error)
 	require.Equal(t, code, response.Error.Code, response.Error)
+	if (code == overloaded || code == unavailable) && response.Error.Message != "mock failure" {
+		require.NotZero(t, response.Error.Reason, response.Error)
+	}
 }
 
 func TestDo_KeepsRequestAndRestoresItsID(t *testing.T) {

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,6 +38,8 @@ type shard struct {
 	heldCount    int
 	nextSequence uint64
 	callCount    int
+	// timeEpoch is the highest ShardTime.epoch that the shard has sent.
+	timeEpoch uint64
 	// isActive is set while the shard is in Router.activeShards or being swept.
 	isActive bool
 
@@ -46,6 +49,8 @@ type shard struct {
 	relay      *link
 	relayUntil time.Duration
 
+	// probeDueAt is the last time that a probe was due, even if another shard sent it.
+	probeDueAt time.Duration
 	// probeLatency is the lower latency of the last two probes.
 	probedAt, probeLatency, lastProbeLatency time.Duration
 	probeCursor                              uint32
@@ -60,7 +65,7 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	s.mutex.Lock()
 	if r.isClosed.Load() {
 		s.mutex.Unlock()
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errClosed)
+		return request.NewRefusalError(request.ReasonClientClosed, errClosed.Error())
 	}
 	s.addOutstandingBytes(c.getCost())
 	c.shard, c.previous, c.sequence = s, s.tail, s.nextSequence
@@ -70,26 +75,21 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.tail.next = c
 	}
 	s.tail = c
-	s.getLimiter(c.isRead).callCount.Add(1)
 	if s.callCount++; s.callCount-s.heldCount > windowCallCount {
 		c.isHeld, s.heldHead = true, cmp.Or(s.heldHead, c)
 		s.heldCount++
 	}
 	if c.expiresAt != 0 {
 		s.nextSequence++
-		c.appendSession(&onelogv1.Session{
-			ClientId:        r.clientID,
-			Sequence:        c.sequence,
-			FirstUnanswered: s.head.sequence,
-			ExpiresAtMs:     uint64(r.clusterStartMs.Load() + (c.expiresAt + sessionMargin).Milliseconds()),
-		})
+		c.appendSession(s.newSession(c, r.clusterStartMs.Load()))
 	}
 	if !s.isActive {
 		s.isActive = true
 		s.readLimiter.startWindow(now)
 		s.writeLimiter.startWindow(now)
-		r.activateShard(s)
+		r.activateShard(s, now)
 	}
+	s.getLimiter(c.isRead).recordCall(c.slot)
 	target, first := s.startAttempt(c, now)
 	s.mutex.Unlock()
 	// All callers of a hot shard share its mutex, and enqueue can wake a thread.
@@ -143,10 +143,17 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 		return nil, attempt{}
 	}
 	next := attempt{call: c, number: c.state.Load() / 2, allowsForwarding: s.router.config.AllowsForwarding}
+	if len(c.encoded) >= minLargeSize {
+		next.largeSize = int32(len(c.encoded))
+	}
 	// A follower read alternates with the leader, which can always serve it.
 	if c.acceptsFollower && (c.failureCount%2 == 0 || !s.leader.isUsable()) {
 		table := s.router.table.Load()
 		c.link = table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), func(*link) bool { return true })
+	}
+	if !s.leader.isUsable() {
+		s.leader.requestConnection()
+		s.assumeSuccessor(c)
 	}
 	switch {
 	case c.link != nil:
@@ -163,12 +170,28 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	return c.link, next
 }
 
-// handleResponse processes the end of an attempt. A nil response means that the
-// stream failed.
-func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Response, now time.Duration) {
-	c := a.call
+// handleResponses processes the end of attempts, and overwrites their responses. A nil one means that the stream failed.
+// It takes the mutex once, because the callers of a hot shard would otherwise compete for it at each response.
+func (s *shard) handleResponses(attempts []attempt, source *link, responses []*onelogv1.Response, now time.Duration) {
 	s.mutex.Lock()
-	isFinished := false
+	for index, a := range attempts {
+		responses[index] = s.endAttempt(a, source, responses[index], now)
+	}
+	s.mutex.Unlock()
+	for index, result := range responses {
+		if result != nil {
+			attempts[index].call.done(result)
+		}
+	}
+}
+
+// endAttempt returns the result of the call if that has finished, and otherwise nil.
+func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response, now time.Duration) *onelogv1.Response {
+	c := a.call
+	// A result that comes after its call has timed out still shows the shard's speed.
+	if response != nil && !c.isProbe && !request.IsTransient(response) {
+		s.getLimiter(c.isRead).RecordResult((now - c.startedAt).Milliseconds())
+	}
 	switch {
 	case !a.isCurrent() || s.router.isClosed.Load():
 	case c.isProbe:
@@ -180,17 +203,12 @@ func (s *shard) handleResponse(a attempt, source *link, response *onelogv1.Respo
 		} else {
 			c.withdrawAttempt()
 		}
-		if isFinished = !s.retryCall(c, source, response, now); isFinished {
+		if !s.retryCall(c, source, response, now) {
 			s.finishCall(c, response)
-		}
-		if response.Error == nil {
-			s.getLimiter(c.isRead).RecordResult()
+			return response
 		}
 	}
-	s.mutex.Unlock()
-	if isFinished {
-		c.done(response)
-	}
+	return nil
 }
 
 // retryCall schedules another attempt, unless response is the call's result.
@@ -201,7 +219,7 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
 		}
-		return false
+		return s.renewSession(c, response.GetError().GetShardTime(), now)
 	}
 	if response.Outcome != request.NotApplied && !c.isRead {
 		c.isUnknown = true
@@ -209,15 +227,24 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 	if c.isUnknown && !c.isRepeatable {
 		return false
 	}
-	if response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
+	switch {
+	case c.deadline != 0 && now >= c.deadline:
+		// Another attempt would be in vain, and a sweep ends the call.
+		c.response, c.retryAt = response, math.MaxInt64
+		return true
+	case response.Error.Reason == request.ReasonAbandoned && c.deadline != 0:
+		// The node overestimates the delay, because this machine's clock stood still while it was suspended.
+		source.clockSteps.Add(1)
+		c.retryAt = now + getBackoff(c.failureCount, maxRetryDelay)
+	case response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.getLimiter(c.isRead).IsOverloaded() || !r.retryBudget.takeRetry()) {
+		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.getLimiter(c.isRead).GetLimit() != 0 || !r.retryBudget.takeRetry()) {
 			return false
 		}
-		c.retryAt = now + getBackoff(c.overloadCount, maxOverloadRetryDelay)
+		c.retryAt = now + getBackoff(c.overloadCount, minRetryDelay<<maxOverloadRetryCount)
 		c.overloadCount++
-	} else {
+	default:
 		s.handleRefusal(c, source, response.Error.LeaderNodeId)
 		if c.failureCount >= immediateRetryCount {
 			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
@@ -281,10 +308,7 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 
 // abandonCall finishes a call without a result. The caller delivers the response.
 func (s *shard) abandonCall(c *call, reason error) *call {
-	code := onelogv1.ErrorCode_ERROR_CODE_TIMEOUT
-	if errors.Is(reason, errClosed) {
-		code = onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE
-	}
+	const code = onelogv1.ErrorCode_ERROR_CODE_TIMEOUT
 	failure := request.NewError(code, "%v: shard %d has no leader that serves requests", reason, s.id)
 	if c.isHeld {
 		failure = request.NewError(code, "%v: shard %d has %d earlier requests without a response", reason, s.id, windowCallCount)
@@ -293,8 +317,13 @@ func (s *shard) abandonCall(c *call, reason error) *call {
 	}
 	if c.response != nil {
 		failure.Message += "; last error: " + c.response.Error.Message
+		failure.Reason = c.response.Error.Reason
 	} else if c.link == nil && s.leader != nil && s.leader.failure.Load() != nil {
 		failure.Message += "; last error: " + s.leader.getFailure().Message
+		failure.Reason = request.ReasonConnectionFailed
+	}
+	if errors.Is(reason, errClosed) {
+		failure = request.NewRefusalError(request.ReasonClientClosed, failure.Message)
 	}
 	c.withdrawUnanswered()
 	s.finishCall(c, request.NewRefusal(0, failure))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/server/servertest"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
 
 // The old leader answers pings but no request, as when it cannot receive from its peers.

@@ -1,14 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -16,32 +15,54 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// maxFramingSize bounds what a batch adds to an encoded request: tag, length and ID.
-const maxFramingSize = 16
+// maxFramingSize bounds what a batch adds to an encoded request: tag, length, ID and timeout.
+const maxFramingSize = 22
 
-// runStream serves the link over one stream, and returns why that ended.
-func (l *link) runStream(ctx context.Context, connection *grpc.ClientConn, waitsForReady bool) error {
+// clockStep makes the next batch the fastest that the node has seen, which restarts its estimate of delays.
+const clockStep = 24 * time.Hour
+
+// maxRetainedFrameSize bounds the buffer that a stream keeps for its next batch.
+const maxRetainedFrameSize = 64 << 10
+
+// maxRunCount bounds the responses for which a shard's mutex is held at a time.
+const maxRunCount = 64
+
+var errSilent = errors.New("the node does not answer")
+
+// runStream serves the link over one connection, and returns why that ended.
+func (l *link) runStream() error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx = metadata.AppendToOutgoingContext(ctx, rpc.ClusterIDHeader, strconv.FormatUint(l.router.clusterID, 10))
-	stream, err := onelogv1.NewKVClient(connection).Stream(ctx, grpc.WaitForReady(waitsForReady))
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	l.mutex.Lock()
+	l.dropConnection = func() { cancel(errSilent) }
+	connectTimer := time.AfterFunc(connectTimeout, l.dropConnection)
+	l.mutex.Unlock()
+	defer connectTimer.Stop()
+
+	openStream := l.router.config.Dialer.OpenGRPCStream
+	if l.router.table.Load().usesFramedProtocol {
+		openStream = l.router.config.Dialer.OpenFramedStream
+	}
+	l.router.connectionCount.Add(1)
+	stream, err := openStream(ctx, l.address, l.router.clusterID)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	// No request is sent before the node has answered a ping, so a stream that
-	// is refused or never served leaves no outcome unknown. Recv reports a
-	// failure of any send.
-	_ = stream.SendMsg(rpc.EncodedMessage{})
+	// is refused or never served leaves no outcome unknown.
+	_ = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
 	var answered []attempt
 	for isFirst := true; ; isFirst = false {
 		batch, err := stream.Recv()
 		if err != nil {
-			return err
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		answered = l.receiveBatch(batch, answered[:0], isFirst)
 		if isFirst {
+			connectTimer.Stop()
+			l.endFirstDial()
 			sender.Go(func() { l.sendBatches(ctx, stream) })
 		}
 	}
@@ -58,17 +79,24 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, i
 	if pingedAt := l.pingedAt.Swap(0); pingedAt != 0 && (!isFirst || l.failure.Load() == nil) {
 		l.router.saturation.recordPing(l.nodeID, now-time.Duration(pingedAt), now)
 	}
+	wasUsable := l.isUsable()
 	if batch.Draining {
+		l.disputedUntil.Store(int64(now + disputeDuration))
 		l.isDraining = true
 		l.markUnusable(now)
 		l.trigger.Fire()
 	} else if !l.isUsable() && !l.isDraining && l.ctx.Err() == nil {
 		l.unusableSince.Store(0)
 	}
+	l.queue = l.window.releaseSize(l.queue, sumLargeSizes(answered))
 	mustFire := l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
 	l.mutex.Unlock()
 	if mustFire {
 		l.trigger.Fire()
+	}
+	if !wasUsable && l.isUsable() {
+		l.successor.Store(nil)
+		l.router.requestSweep(now)
 	}
 
 	successCount := 0
@@ -77,21 +105,38 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, i
 			continue
 		}
 		if batch.Responses[index].Error == nil {
-			successCount++
+			if successCount++; successCount == 1 && a.number == 0 && !a.call.isProbe {
+				l.router.saturation.latency.addSample(now-a.call.startedAt, normalLatency)
+			}
 		}
-		a.call.shard.handleResponse(a, l, batch.Responses[index], now)
 	}
+	l.deliverResponses(answered, batch.Responses, now)
 	l.router.retryBudget.addSuccesses(successCount)
 	clear(answered)
 	return answered
 }
 
-func (l *link) sendBatches(ctx context.Context, stream grpc.ClientStream) {
+// deliverResponses passes each run of attempts of one shard to that shard, and skips those without a call.
+func (l *link) deliverResponses(attempts []attempt, responses []*onelogv1.Response, now time.Duration) {
+	for start, end := 0, 1; start < len(attempts); start, end = end, end+1 {
+		if attempts[start].call == nil {
+			continue
+		}
+		target := attempts[start].call.shard
+		for end < min(len(attempts), start+maxRunCount) && attempts[end].call != nil && attempts[end].call.shard == target {
+			end++
+		}
+		target.handleResponses(attempts[start:end], l, responses[start:end], now)
+	}
+}
+
+func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream) {
 	var attempts []attempt
+	var frame []byte
+	// A receive costs less than a select.
+	defer context.AfterFunc(ctx, l.trigger.Fire)()
 	for {
-		select {
-		case <-l.trigger.Ready:
-		case <-ctx.Done():
+		if <-l.trigger.Ready; ctx.Err() != nil {
 			return
 		}
 		l.mutex.Lock()
@@ -106,38 +151,78 @@ func (l *link) sendBatches(ctx context.Context, stream grpc.ClientStream) {
 			_ = stream.CloseSend()
 			return
 		}
-		attempts = slices.DeleteFunc(attempts, func(a attempt) bool { return !a.markSent() })
-		l.inFlight.addAttempts(attempts)
-		if needsPing && stream.SendMsg(rpc.EncodedMessage{}) != nil {
+		var err error
+		if needsPing {
+			err = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
+		}
+		remaining, withdrawnSize := attempts, sumLargeSizes(attempts)
+		for len(remaining) > 0 && err == nil {
+			var batch []attempt
+			var size int
+			if batch, size, remaining = takeBatch(remaining); len(batch) > 0 {
+				withdrawnSize -= sumLargeSizes(batch)
+				l.inFlight.addAttempts(batch)
+				frame = l.encodeBatch(frame, batch, size)
+				l.router.batchCount.Add(1)
+				err = stream.SendFrame(frame)
+			}
+		}
+		if err != nil {
+			// failAttempts returns them to their shards.
+			l.mutex.Lock()
+			l.queue = append(l.queue, remaining...)
+			l.mutex.Unlock()
 			return
 		}
-		for remaining := attempts; len(remaining) > 0; {
-			message, count := encodeBatch(remaining)
-			l.router.batchCount.Add(1)
-			if stream.SendMsg(message) != nil {
-				return
-			}
-			remaining = remaining[count:]
+		if withdrawnSize > 0 {
+			l.mutex.Lock()
+			l.queue = l.window.releaseSize(l.queue, withdrawnSize)
+			l.mutex.Unlock()
+			l.trigger.Fire()
 		}
-		clear(attempts)
+		if clear(attempts); cap(frame) > maxRetainedFrameSize {
+			frame = nil
+		}
 	}
 }
 
-// encodeBatch encodes a RequestBatch with the first count attempts, at least one.
-// The ID follows the encoded request, and so overrides the caller's.
-func encodeBatch(attempts []attempt) (message rpc.EncodedMessage, count int) {
-	allowsForwarding, size := attempts[0].allowsForwarding, 2
-	for count < min(len(attempts), request.MaxBatchRequestCount) && size < rpc.MaxBatchSize && attempts[count].allowsForwarding == allowsForwarding {
-		size += len(attempts[count].call.encoded) + maxFramingSize
-		count++
+// takeBatch marks the first attempts as sent, and moves those that are still current to the front. Later ones can
+// still be withdrawn while the connection is blocked. size bounds the encoded requests of batch.
+func takeBatch(attempts []attempt) (batch []attempt, size int, remaining []attempt) {
+	batch, remaining = attempts[:0], attempts
+	for allowsForwarding := attempts[0].allowsForwarding; len(remaining) > 0; remaining = remaining[1:] {
+		a := remaining[0]
+		if len(batch) == request.MaxBatchRequestCount || size >= rpc.MaxBatchSize || a.allowsForwarding != allowsForwarding {
+			break
+		}
+		if a.markSent() {
+			batch, size = append(batch, a), size+len(a.call.encoded)+maxFramingSize
+		}
 	}
-	buffer := protowire.AppendTag(make([]byte, 0, size), rpc.BatchDisableForwardingField, protowire.VarintType)
-	buffer = protowire.AppendVarint(buffer, protowire.EncodeBool(!allowsForwarding))
-	for _, a := range attempts[:count] {
+	return batch, size, remaining
+}
+
+// encodeBatch overwrites buffer with the frame of a RequestBatch. The ID and the timeout
+// follow the encoded request, and so override the caller's.
+func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
+	now := l.router.getNow()
+	sentAtMs := uint64(now.Milliseconds()) + 1 + l.clockSteps.Load()*uint64(clockStep.Milliseconds())
+	buffer = slices.Grow(buffer[:0], rpc.FrameHeaderSize+maxFramingSize+size)[:rpc.FrameHeaderSize]
+	buffer = appendVarintField(buffer, rpc.BatchDisableForwardingField, protowire.EncodeBool(!attempts[0].allowsForwarding))
+	buffer = appendVarintField(buffer, rpc.BatchSentAtField, sentAtMs)
+	for _, a := range attempts {
+		var storage [maxFramingSize]byte
+		suffix := appendVarintField(storage[:0], rpc.RequestIDField, a.id)
+		if a.call.deadline != 0 {
+			suffix = appendVarintField(suffix, rpc.RequestTimeoutField, uint64(request.ConvertTimeout(a.call.deadline-now)))
+		}
 		buffer = protowire.AppendTag(buffer, rpc.BatchRequestsField, protowire.BytesType)
-		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+protowire.SizeTag(rpc.RequestIDField)+protowire.SizeVarint(a.id)))
-		buffer = append(buffer, a.call.encoded...)
-		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, rpc.RequestIDField, protowire.VarintType), a.id)
+		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+len(suffix)))
+		buffer = append(append(buffer, a.call.encoded...), suffix...)
 	}
-	return buffer, count
+	return buffer
+}
+
+func appendVarintField(buffer []byte, field protowire.Number, value uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(buffer, field, protowire.VarintType), value)
 }

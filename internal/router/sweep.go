@@ -2,15 +2,17 @@ package router
 
 import (
 	"cmp"
+	"runtime"
 	"time"
-
-	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 const (
 	// sweepInterval is the resolution of all timeouts and backoffs. One periodic
 	// sweep replaces a timer per request.
 	sweepInterval = 20 * time.Millisecond
+	// The cost of sweeps per request would grow with the latency, so the interval does instead,
+	// unless a shard has longQueueCount calls, whose limiter needs frequent updates.
+	longQueueCount = 32
 	// A sweep visits at least minSweptCount calls of a shard, and every call is
 	// visited at least once in about sweepsPerCycle sweeps.
 	minSweptCount  = 8
@@ -19,49 +21,65 @@ const (
 	slowCallDelay = 500 * time.Millisecond
 )
 
-func (r *Router) activateShard(s *shard) {
+func (r *Router) activateShard(s *shard, now time.Duration) {
 	r.mutex.Lock()
-	r.activeShards = append(r.activeShards, s)
-	isFirst := len(r.activeShards) == 1
-	r.mutex.Unlock()
-	if isFirst {
-		wakeup.Signal(r.activated)
+	defer r.mutex.Unlock()
+	if r.activeShards = append(r.activeShards, s); r.sweepDueAt == 0 {
+		r.scheduleSweep(now, r.sweepDelay)
+	}
+}
+
+// scheduleSweep requires r.mutex.
+func (r *Router) scheduleSweep(now, delay time.Duration) {
+	r.sweepDueAt = now + delay
+	r.sweepTimer.Reset(delay)
+}
+
+// requestSweep follows an event that calls may be waiting for.
+func (r *Router) requestSweep(now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sweepDueAt == 0 || r.sweepDueAt > now {
+		r.scheduleSweep(now, 0)
 	}
 }
 
 // runSweeps sweeps the shards that have calls. An idle router does not wake.
 func (r *Router) runSweeps() {
-	timer := time.NewTimer(sweepInterval)
-	defer timer.Stop()
+	defer r.sweepTimer.Stop()
 	var shards []*shard
 	for {
-		if len(shards) == 0 {
-			select {
-			case <-r.activated:
-			case <-r.ctx.Done():
-				return
-			}
-		}
-		timer.Reset(sweepInterval)
 		select {
-		case <-timer.C:
+		case <-r.sweepTimer.C:
 		case <-r.ctx.Done():
 			return
 		}
+		// A timer's goroutine runs next. After the yield it has waited as long as one that a socket wakes.
+		runtime.Gosched()
+		now := r.getNow()
 		r.mutex.Lock()
+		r.saturation.recordSchedulingDelay(now - cmp.Or(r.sweepDueAt, now))
 		shards = append(shards, r.activeShards...)
-		r.activeShards = r.activeShards[:0]
+		r.activeShards, r.sweepDueAt = r.activeShards[:0], 0
 		r.mutex.Unlock()
 
-		now, remaining := r.getNow(), shards[:0]
+		remaining, hasLongQueue := shards[:0], false
 		for _, s := range shards {
 			ended, isActive := s.sweepShard(now)
 			deliverResponses(ended)
+			hasLongQueue = hasLongQueue || s.readLimiter.callCount.Load()+s.writeLimiter.callCount.Load() >= longQueueCount
 			if isActive {
 				remaining = append(remaining, s)
 			}
 		}
-		shards = remaining
+		r.mutex.Lock()
+		if r.sweepDelay = sweepInterval; !hasLongQueue {
+			r.sweepDelay = r.saturation.scaleByLatency(sweepInterval)
+		}
+		if shards = remaining; len(shards) > 0 && r.sweepDueAt == 0 {
+			r.scheduleSweep(r.getNow(), r.sweepDelay)
+		}
+		r.mutex.Unlock()
 	}
 }
 
@@ -96,6 +114,10 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 			ended = append(ended, s.abandonCall(c, reason))
 			continue
 		}
+		if s.shedCall(c) {
+			ended = append(ended, c)
+			continue
+		}
 		if c.link != nil {
 			s.checkAttempt(c, now)
 		}
@@ -113,11 +135,16 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 // or else looks for another leader if the attempt is late.
 func (s *shard) checkAttempt(c *call, now time.Duration) {
 	waited := now - c.dispatchedAt
-	if waited >= pingDelay {
+	if waited >= s.router.saturation.getPingDelay() {
 		c.link.checkLiveness(now)
 	}
 	switch isUsable := c.link.isUsable(); {
-	case isUsable && waited < s.router.saturation.scaleTimeout(slowCallDelay, now):
+	case isUsable && waited < max(s.router.saturation.scaleTimeout(slowCallDelay, now), s.router.saturation.scaleByLatency(slowCallDelay)):
+		// A node that was silent may send, but not receive: its refusals do not end the
+		// search, even if they or an outdated hint have brought the call back to it.
+		if now-c.startedAt >= pingDelay && s.probeDueAt > c.startedAt {
+			s.probeReplicas(now, true)
+		}
 	case c.acceptsFollower && (!isUsable || c.failureCount == 0):
 		c.withdrawAttempt()
 		c.failureCount++

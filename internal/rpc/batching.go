@@ -6,15 +6,15 @@ import (
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
-// The batching policy of request streams, in both directions. A gRPC message
-// costs as much CPU as about 15 requests, so messages must be shared under load.
+// The batching policy of request streams, in both directions. A message
+// costs as much CPU as several requests, so messages must be shared under load.
 //
 // A batch is sent when it holds 1/batchDivisor of the stream's unanswered
 // requests. By Little's law it fills in 1/batchDivisor of the request latency,
 // whatever the rate, and a stream with fewer than 2*batchDivisor unanswered
 // requests never waits. See journal/client-batching.md.
 const (
-	batchDivisor = 4
+	batchDivisor = 8
 	// fullBatchCount is the size beyond which a larger batch saves little.
 	fullBatchCount = 64
 	maxBatchDelay  = time.Millisecond

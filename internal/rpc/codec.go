@@ -1,12 +1,11 @@
 package rpc
 
 import (
-	"errors"
-
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -16,9 +15,11 @@ import (
 const (
 	BatchRequestsField          protowire.Number = 1
 	BatchDisableForwardingField protowire.Number = 2
+	BatchSentAtField            protowire.Number = 3
 	RequestIDField              protowire.Number = 1
 	requestOperationsField      protowire.Number = 2
 	RequestSessionField         protowire.Number = 4
+	RequestTimeoutField         protowire.Number = 9
 	transactOperationsField     protowire.Number = 1
 )
 
@@ -42,6 +43,8 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
 	case EncodedMessage:
 		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case mem.BufferSlice:
+		return message, nil
 	case generatedMessage:
 		data := make([]byte, message.SizeVT())
 		_, err := message.MarshalToSizedBufferVT(data)
@@ -57,41 +60,44 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !ok {
 		return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, value)
 	}
-	encoded := data.Materialize()
-	if failure := checkElementCounts(encoded, message); failure != nil {
-		return errors.New(failure.Message)
-	}
-	return message.UnmarshalVTUnsafe(encoded)
+	return message.UnmarshalVTUnsafe(data.Materialize())
 }
 
-// checkElementCounts bounds the memory of a decoded message: an element that
-// takes 2 bytes on the wire takes up to 200 in memory.
-func checkElementCounts(encoded []byte, message generatedMessage) *onelogv1.Error {
-	if len(encoded) <= 2*request.MaxBatchRequestCount {
-		return nil
+// Decode decodes encoded into message, whose byte fields may alias it.
+func Decode(encoded []byte, message proto.Message) error {
+	if generated, ok := message.(generatedMessage); ok {
+		return generated.UnmarshalVTUnsafe(encoded)
 	}
-	var requestCount, operationCount int
+	return proto.Unmarshal(encoded, message)
+}
+
+// CountElements counts the requests and operations that Decode would allocate, and
+// applies their limits. An element of 2 bytes on the wire takes hundreds in memory.
+// The message of a unary call is one request.
+func CountElements(encoded []byte, message proto.Message) (requestCount, operationCount int, failure *onelogv1.Error) {
 	countOperation := func([]byte) { operationCount++ }
-	operationLimit, wellFormed := request.MaxBatchOperationCount, true
+	wellFormed := true
 	switch message.(type) {
-	case *onelogv1.TransactRequest:
-		wellFormed = visitFields(encoded, transactOperationsField, countOperation)
 	case *onelogv1.RequestBatch:
 		requestsWellFormed := true
 		wellFormed = visitFields(encoded, BatchRequestsField, func(encodedRequest []byte) {
 			requestCount++
 			requestsWellFormed = visitFields(encodedRequest, requestOperationsField, countOperation) && requestsWellFormed
 		}) && requestsWellFormed
+	case *onelogv1.TransactRequest:
+		requestCount, wellFormed = 1, visitFields(encoded, transactOperationsField, countOperation)
+	default:
+		requestCount, operationCount = 1, 1
 	}
 	switch {
 	case !wellFormed:
-		return request.NewInvalidError("message of %d bytes is malformed", len(encoded))
+		failure = request.NewInvalidError("message of %d bytes is malformed", len(encoded))
 	case requestCount > request.MaxBatchRequestCount:
-		return request.NewTooLargeError("request count of the batch", requestCount, request.MaxBatchRequestCount)
-	case operationCount > operationLimit:
-		return request.NewTooLargeError("operation count of the message", operationCount, operationLimit)
+		failure = request.NewTooLargeError("request count of the batch", requestCount, request.MaxBatchRequestCount)
+	case operationCount > request.MaxBatchOperationCount:
+		failure = request.NewTooLargeError("operation count of the message", operationCount, request.MaxBatchOperationCount)
 	}
-	return nil
+	return requestCount, operationCount, failure
 }
 
 // visitFields visits each occurrence of a length-delimited field, and reports

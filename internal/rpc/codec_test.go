@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/mem"
 
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -20,7 +19,7 @@ func TestUnmarshal_DoesNotAliasTransportBuffer(t *testing.T) {
 	require.Equal(t, "key", string(decoded.Key))
 }
 
-// The repetition reaches the sizes at which elements are counted.
+// The repetition reaches the limits of the element counts.
 func FuzzUnmarshalBatch(f *testing.F) {
 	f.Add([]byte{0x0a, 0}, uint16(request.MaxBatchRequestCount+1))
 	f.Add([]byte{0x0a, 4, 0x12, 0, 0x12, 0}, uint16(9000))
@@ -28,7 +27,8 @@ func FuzzUnmarshalBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, element []byte, count uint16) {
 		var batch onelogv1.RequestBatch
 		data := bytes.Repeat(element, min(int(count), (1<<20)/(len(element)+1)))
-		if (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, &batch) != nil {
+		requestCount, countedOperations, failure := CountElements(data, &batch)
+		if failure != nil || Decode(data, &batch) != nil {
 			return
 		}
 		operationCount := 0
@@ -36,6 +36,7 @@ func FuzzUnmarshalBatch(f *testing.F) {
 			operationCount += len(message.Operations)
 			_, _ = request.Validate(message)
 		}
+		require.Equal(t, []int{len(batch.Requests), operationCount}, []int{requestCount, countedOperations})
 		require.LessOrEqual(t, len(batch.Requests), request.MaxBatchRequestCount)
 		require.LessOrEqual(t, operationCount, request.MaxBatchOperationCount)
 	})

@@ -24,8 +24,15 @@ const (
 	// acknowledgement for nearly every message of a request stream.
 	streamWindowSize     = 4 << 20
 	connectionWindowSize = 16 << 20
+	// ServerWindowSize is the least that gRPC accepts. A server buffers that much of
+	// each call unasked, and widens the window for a message that it reads.
+	ServerWindowSize = 64 << 10
+	// MaxHeaderSize bounds the headers of one call.
+	MaxHeaderSize = 16 << 10
 
-	maxConcurrentStreams = 4096
+	serverReadBufferSize = 16 << 10
+	// Further calls on a connection wait in the client.
+	maxConcurrentStreams = 1024
 	keepaliveInterval    = 10 * time.Second
 	keepaliveTimeout     = 10 * time.Second
 )
@@ -35,6 +42,8 @@ type Dialer struct {
 	Network network.Network
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// Caller is the node process that dials, and empty for any other caller.
+	Caller Process
 }
 
 // Dial returns a new connection to address, which connects on first use and
@@ -42,10 +51,11 @@ type Dialer struct {
 func (d Dialer) Dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(d.Network.Dial),
-		grpc.WithTransportCredentials(newCredentials(d.TLS)),
+		grpc.WithTransportCredentials(NewCredentials(d.TLS)),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithPerRPCCredentials(callerCredentials(d.Caller)),
 		grpc.WithDisableRetry(),
 		grpc.WithIdleTimeout(0),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
@@ -56,13 +66,15 @@ func (d Dialer) Dial(address string) (*grpc.ClientConn, error) {
 	)
 }
 
-// NewServer returns a server that matches Dialer. tlsConfig is nil for plaintext.
-func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server {
+// NewServer returns a server that matches Dialer.
+func NewServer(handshake credentials.TransportCredentials, options ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(newCredentials(tlsConfig)),
+		grpc.Creds(handshake),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
-		grpc.StaticStreamWindowSize(streamWindowSize),
+		grpc.MaxHeaderListSize(MaxHeaderSize),
+		grpc.ReadBufferSize(serverReadBufferSize),
+		grpc.StaticStreamWindowSize(ServerWindowSize),
 		grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.ConnectionTimeout(10 * time.Second),
@@ -72,7 +84,8 @@ func NewServer(tlsConfig *tls.Config, options ...grpc.ServerOption) *grpc.Server
 	}, options...)...)
 }
 
-func newCredentials(config *tls.Config) credentials.TransportCredentials {
+// NewCredentials returns gRPC's handshake. config is nil for plaintext.
+func NewCredentials(config *tls.Config) credentials.TransportCredentials {
 	if config == nil {
 		return insecure.NewCredentials()
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
@@ -21,31 +23,38 @@ import (
 )
 
 // echoNode applies every request at once, so that only the API's cost remains.
-type echoNode struct{ topology *nodev1.Topology }
+type echoNode struct {
+	topology *nodev1.Topology
+	loop     *eventloop.Loop
+}
 
 func (echoNode) Submit(calls []node.Call) {
 	for _, call := range calls {
 		call.Sink.Reply(&onelogv1.Response{Id: call.Request.Id, Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1 << 20, Counter: 1000}}})
 	}
 }
-func (n echoNode) LoadTopology() *nodev1.Topology { return n.topology }
-func (echoNode) GetClusterTime() uint64           { return uint64(time.Now().UnixMilli()) }
-func (echoNode) IsReady() bool                    { return true }
+func (n echoNode) LoadTopology() *nodev1.Topology    { return n.topology }
+func (echoNode) GetClusterTime() uint64              { return uint64(time.Now().UnixMilli()) }
+func (n echoNode) SelectLoop() *eventloop.Loop       { return n.loop }
+func (echoNode) IsReady() bool                       { return true }
+func (echoNode) CountRefusal(onelogv1.RefusalReason) {}
 
 // BenchmarkSubmit sends increments over TCP. With -cpu 1, ns/op is the CPU time
 // of client and server together.
 func BenchmarkSubmit(b *testing.B) {
 	listener, err := network.TCP{}.Listen(b.Context(), "127.0.0.1:0")
 	require.NoError(b, err)
-	topology := &nodev1.Topology{Version: 1, Nodes: []*nodev1.NodeDescriptor{{Id: 1, ClientAddress: listener.Addr().String()}}}
+	topology := &nodev1.Topology{Version: 1, FormatVersion: format.CurrentVersion, Nodes: []*nodev1.NodeDescriptor{{Id: 1, ClientAddress: listener.Addr().String()}}}
 	for range 1501 {
 		topology.Shards = append(topology.Shards, &nodev1.Placement{NodeIds: []uint32{1}})
 	}
-	api := server.New(server.Config{Node: echoNode{topology}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()})
+	loop := eventloop.New()
+	defer loop.Start()()
+	api := server.New(server.Config{Node: echoNode{topology, loop}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()})
 	defer api.Close()
 	grpcServer := api.NewGRPCServer(nil)
 	defer grpcServer.Stop()
-	go func() { _ = grpcServer.Serve(listener) }()
+	go func() { _ = grpcServer.Serve(api.WrapListener(listener)) }()
 	c, err := client.New(b.Context(), client.Config{Endpoints: []string{listener.Addr().String()}})
 	require.NoError(b, err)
 	defer c.Close()

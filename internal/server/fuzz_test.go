@@ -34,7 +34,7 @@ func FuzzDecodeHTTPRequest(f *testing.F) {
 				header.Set(name, value)
 			}
 		}
-		message, timeout, failure := route.decodeRequest(&http.Request{Method: method, URL: parsed, Header: header}, body)
+		message, timeout, failure := route.decodeRequest(&http.Request{Method: method, URL: parsed, Header: header}, body, true)
 		if failure == nil {
 			_, failure = request.Validate(message)
 		}
@@ -43,7 +43,7 @@ func FuzzDecodeHTTPRequest(f *testing.F) {
 			require.Contains(t, []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge}, getStatusCodes(request.NewRefusal(0, failure)).http)
 			return
 		}
-		require.Positive(t, timeout)
+		require.Equal(t, parsed.Query().Has("timeout"), timeout > 0)
 		require.True(t, method != http.MethodGet || request.IsRead(message))
 		if route.path[len(route.path)-1] == '/' {
 			expectedKey, err := url.PathUnescape(parsed.EscapedPath()[len(route.path):])

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
@@ -17,7 +18,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dorellpay/onelog/internal/rpc"
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/server/security"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -31,19 +33,24 @@ const (
 
 // NewGRPCServer returns a server with the KV, health and reflection services.
 // Any service that the caller adds is open only to nodes and administrators.
-// tlsConfig is nil for plaintext.
+// tlsConfig is nil for plaintext. Its listener must come from WrapListener.
 func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
-	grpcServer := rpc.NewServer(tlsConfig,
+	grpcServer := rpc.NewServer(protocolDispatcher{rpc.NewCredentials(tlsConfig), s},
 		grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
-	onelogv1.RegisterKVServer(grpcServer, kvService{server: s})
-	s.registerHealth(grpcServer)
+	registrar := chargingRegistrar{server: s, target: grpcServer}
+	onelogv1.RegisterKVServer(registrar, kvService{server: s})
+	s.registerHealth(registrar)
 	reflection.Register(grpcServer)
 	return grpcServer
 }
 
 func getPrincipal(ctx context.Context) *security.Principal {
 	remote, _ := peer.FromContext(ctx)
-	if info, isTLS := remote.AuthInfo.(credentials.TLSInfo); isTLS {
+	return getAuthenticatedPrincipal(remote.AuthInfo)
+}
+
+func getAuthenticatedPrincipal(authentication credentials.AuthInfo) *security.Principal {
+	if info, isTLS := authentication.(credentials.TLSInfo); isTLS {
 		return security.GetPrincipal(&info.State)
 	}
 	return security.GetPrincipal(nil)
@@ -54,10 +61,8 @@ func isPublicMethod(method string) bool {
 	return strings.HasPrefix(method, "/onelog.v1.KV/") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.")
 }
 
+// interceptUnary sees only the services that the caller has added.
 func (s *Server) interceptUnary(ctx context.Context, in any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (out any, err error) {
-	if isPublicMethod(info.FullMethod) {
-		return handler(ctx, in)
-	}
 	message, _ := in.(proto.Message)
 	err = s.runPrivileged(ctx, info.FullMethod, message, func() error {
 		out, err = handler(ctx, in)
@@ -67,19 +72,42 @@ func (s *Server) interceptUnary(ctx context.Context, in any, info *grpc.UnarySer
 }
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if isPublicMethod(info.FullMethod) {
+	if !isPublicMethod(info.FullMethod) {
+		return s.runPrivileged(stream.Context(), info.FullMethod, nil, func() error { return handler(service, stream) })
+	}
+	if !s.callBytes.TryAcquire(streamOverhead) {
+		return memoryError{errTooManyCalls}
+	}
+	defer s.callBytes.Release(streamOverhead)
+	if info.FullMethod == onelogv1.KV_Stream_FullMethodName {
+		if err := s.checkCaller(stream.Context(), info.FullMethod); err != nil {
+			return err
+		}
 		return handler(service, stream)
 	}
-	return s.runPrivileged(stream.Context(), info.FullMethod, nil, func() error { return handler(service, stream) })
+	charged := &chargedStream{ServerStream: stream, receiver: s.newMessageReceiver(stream.Context(), func() {})}
+	defer charged.releaseMessage()
+	return handler(service, charged)
+}
+
+func (s *Server) checkCaller(ctx context.Context, method string) error {
+	if s.config.CheckCaller == nil || method == nodev1.Node_GetTopology_FullMethodName {
+		return nil
+	}
+	return s.config.CheckCaller(ctx, rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) }))
 }
 
 // runPrivileged authorizes, runs and logs an administrative call. Only streams
 // carry values, and their messages are not logged: in is nil for them.
 func (s *Server) runPrivileged(ctx context.Context, method string, in proto.Message, handle func() error) error {
-	principal := getPrincipal(ctx)
+	principal, c := getPrincipal(ctx), getConnection(ctx)
+	c.beginRequest()
+	defer c.endRequest()
 	var err error
 	if principal.IsPrivileged() {
-		err = handle()
+		if err = s.checkCaller(ctx, method); err == nil {
+			err = handle()
+		}
 		if isRoutineCall(principal, method) {
 			return err
 		}
@@ -103,7 +131,7 @@ func isRoutineCall(principal *security.Principal, method string) bool {
 	case strings.HasPrefix(path.Base(method), "Get"):
 		return true
 	case principal.IsUnauthenticated:
-		return isNodeService && name != "Join" && name != "ReadShard"
+		return isNodeService && !strings.HasSuffix(name, "Join") && name != "ReadShard"
 	default:
 		return isNodeService && principal.IsNode
 	}

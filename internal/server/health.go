@@ -54,7 +54,7 @@ func (h healthService) Watch(in *healthv1.HealthCheckRequest, stream healthv1.He
 		}
 		select {
 		case <-time.After(healthWatchInterval):
-		case <-h.server.draining:
+		case <-h.server.draining.Done():
 			return status.Error(codes.Unavailable, "node is stopping")
 		case <-stream.Context().Done():
 			return status.FromContextError(stream.Context().Err()).Err()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -14,7 +15,8 @@ import (
 
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -26,8 +28,10 @@ const (
 
 // NewHTTPServer returns the server of the HTTP port. administrative serves the
 // paths that the API does not define, for nodes and administrators only. This
-// method adds /debug/pprof/ to it.
-func (s *Server) NewHTTPServer(administrative *http.ServeMux) *http.Server {
+// method adds /debug/pprof/ to it. allowedHosts are the names, with or without a
+// port, that the Host of a request without TLS may have. Its listener must come
+// from WrapListener.
+func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...string) *http.Server {
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace} {
 		administrative.HandleFunc("/debug/pprof/"+name, func(w http.ResponseWriter, r *http.Request) {
 			s.logAction(security.GetPrincipal(r.TLS), r.RemoteAddr, r.URL.EscapedPath(), "started")
@@ -45,10 +49,20 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux) *http.Server {
 	crossOrigin := http.NewCrossOriginProtection()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c := getHTTPConnection(r)
+			c.beginRequest()
+			defer c.endRequest()
+			if c.listener.isFull.Load() {
+				// Busy connections take turns with those that wait for admission.
+				w.Header().Set("Connection", "close")
+			}
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			switch err := crossOrigin.Check(r); {
+			case !isAllowedHost(r, allowedHosts):
+				writeJSON(w, http.StatusMisdirectedRequest, jsonapi.Error{Code: "unknown_host", Message: fmt.Sprintf(
+					"Host %.100q is not an IP address, localhost, the node's advertised host or one of its --http-allowed-hosts", r.Host)})
 			case err != nil:
-				writeRefusal(w, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err))
+				writeRefusal(w, r, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", err))
 			case strings.HasPrefix(r.URL.EscapedPath(), dataPathPrefix):
 				// ServeMux would redirect keys such as "a//b" and "..".
 				s.serveData(w, r)
@@ -58,7 +72,7 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux) *http.Server {
 		}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    rpc.MaxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
 }
@@ -78,7 +92,7 @@ func (s *Server) serveAdministrative(w http.ResponseWriter, r *http.Request, adm
 		writeUnknownPath(w, r)
 	case !principal.IsPrivileged():
 		s.logAction(principal, r.RemoteAddr, pattern, "PermissionDenied")
-		writeRefusal(w, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		writeRefusal(w, r, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"this path requires an administrator certificate, and %q is not one", principal.Name))
 	default:
 		administrative.ServeHTTP(w, r)
@@ -90,27 +104,33 @@ func writeUnknownPath(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, http.StatusNotFound, jsonapi.Error{Code: "unknown_path", Message: fmt.Sprintf("%.20s %.200q is not part of the API", r.Method, r.URL.EscapedPath())})
 }
 
-func writeRefusal(w http.ResponseWriter, failure *onelogv1.Error) {
-	writeFailure(w, nil, request.NewRefusal(0, failure))
+func writeRefusal(w http.ResponseWriter, r *http.Request, failure *onelogv1.Error) {
+	writeFailure(w, r, nil, request.NewRefusal(0, failure))
 }
 
 // writeFailure writes a response whose outcome is not applied.
-func writeFailure(w http.ResponseWriter, message *onelogv1.Request, response *onelogv1.Response) {
-	code := getStatusCodes(response).http
-	if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+func writeFailure(w http.ResponseWriter, r *http.Request, message *onelogv1.Request, response *onelogv1.Response) {
+	if code := getStatusCodes(response).http; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	writeJSON(w, code, jsonapi.NewError(message, response))
+	if isReplayableWrite(r, message) {
+		markReplayUnknown(response)
+	}
+	writeJSON(w, getStatusCodes(response).http, jsonapi.NewError(message, response))
 }
 
-type jsonReply interface {
-	jsonapi.Error | jsonapi.Record | jsonapi.Transaction | jsonapi.Page
-}
-
-func writeJSON[Reply jsonReply](w http.ResponseWriter, code int, reply Reply) {
-	// These types always marshal, and a write fails only if the client has gone.
-	body, _ := json.Marshal(reply)
+func writeJSON(w http.ResponseWriter, code int, reply jsonapi.Reply) {
+	// Replies always marshal, and a write fails only if the client has gone.
 	w.Header().Set("Content-Type", "application/json")
+	if large, isLarge := w.(largeReplyWriter); isLarge {
+		w.WriteHeader(code)
+		buffered := bufio.NewWriterSize(w, min(large.resultSize, maxReplyBufferSize))
+		reply.WriteJSON(buffered)
+		_ = buffered.WriteByte('\n')
+		_ = buffered.Flush()
+		return
+	}
+	body, _ := json.Marshal(reply)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
 	w.WriteHeader(code)
 	_, _ = w.Write(append(body, '\n'))

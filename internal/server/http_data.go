@@ -10,14 +10,21 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// discardTimeout bounds how long a refused body is read and discarded.
-const discardTimeout = 2 * time.Second
+const (
+	recordPath = "/v1/kv/"
+	// discardTimeout bounds how long a refused body is read and discarded.
+	discardTimeout = 2 * time.Second
+)
 
 // route is one method on one path of the data API.
 type route struct {
@@ -28,18 +35,18 @@ type route struct {
 	parameters  []string
 	maxBodySize int64
 	decode      func(httpInput) (*onelogv1.Request, *onelogv1.Error)
-	encode      func(http.ResponseWriter, *onelogv1.Request, *onelogv1.Response)
+	encode      func(http.ResponseWriter, *http.Request, *onelogv1.Request, *onelogv1.Response)
 }
 
 var routes = []route{
-	{http.MethodGet, "/v1/kv/", []string{"consistency"}, 0, decodeGet, writeValue},
-	{http.MethodHead, "/v1/kv/", []string{"consistency"}, 0, decodeGet, writeValue},
-	{http.MethodPut, "/v1/kv/", []string{"ttl"}, request.MaxValueSize, decodePut, writeResult},
-	{http.MethodDelete, "/v1/kv/", nil, 0, decodeDelete, writeResult},
+	{http.MethodGet, recordPath, []string{"consistency"}, 0, decodeGet, writeValue},
+	{http.MethodHead, recordPath, []string{"consistency"}, 0, decodeGet, writeValue},
+	{http.MethodPut, recordPath, []string{"ttl"}, request.MaxValueSize, decodePut, writeResult},
+	{http.MethodDelete, recordPath, nil, 0, decodeDelete, writeResult},
 	{http.MethodPost, "/v1/increment/", nil, 4 << 10, decodeIncrement, writeResult},
 	{http.MethodPost, "/v1/cas/", nil, jsonapi.MaxDocumentSize, decodeCompareAndSet, writeResult},
 	{http.MethodPost, "/v1/txn", nil, jsonapi.MaxDocumentSize, decodeTransaction, writeTransaction},
-	{http.MethodGet, "/v1/scan", []string{"prefix", "start_after", "limit", "consistency"}, 0, decodeScan, writePage},
+	{http.MethodGet, "/v1/scan", []string{"prefix", "start_after", "limit", "consistency", "allow_empty"}, 0, decodeScan, writePage},
 }
 
 // findRoute returns the route of a request, or else the methods of its path.
@@ -69,60 +76,50 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusMethodNotAllowed, jsonapi.Error{Code: "method_not_allowed", Message: fmt.Sprintf("method is %.20s, expected %s", r.Method, allowed)})
 		return
 	}
+	if err := s.checkClusterID(r.Header.Values(rpc.ClusterIDHeader)); err != nil {
+		writeJSON(w, http.StatusMisdirectedRequest, jsonapi.Error{Code: "wrong_cluster", Message: status.Convert(err).Message()})
+		return
+	}
+	if coding := findContentCoding(r.Header); coding != "" {
+		w.Header().Set("Accept-Encoding", "identity")
+		writeJSON(w, http.StatusUnsupportedMediaType, jsonapi.NewError(nil, request.NewRefusal(0,
+			request.NewInvalidError("Content-Encoding %.40q is not supported: send the body without it", coding))))
+		return
+	}
 	startTime := time.Now()
-	body, reservedBytes, failure := s.readBody(w, r, route)
-	defer s.bodyBytes.Release(reservedBytes)
+	ctx, l := startLease(r.Context(), getHTTPConnection(r))
+	defer l.releaseAll()
+	body, failure := readBody(w, r, route, l)
 	if failure != nil {
 		s.metrics.http.countResponses(request.NewRefusal(0, failure))
 		refuseBody(w, r, failure)
 		return
 	}
-	message, response := s.executeHTTP(r, route, body)
+	message, response := s.executeHTTP(ctx, r, route, body)
 	s.metrics.http.observeResponse(response, startTime)
 	// The server resets the deadline for the connection's next request.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	if size := request.GetResultSize(response); size > request.SmallResultSize {
+		w = largeReplyWriter{ResponseWriter: w, stallTimer: l.connection.newStallTimer(), resultSize: size}
+	}
 	if response.Outcome == request.Applied {
-		route.encode(w, message, response)
+		route.encode(w, r, message, response)
 	} else {
-		writeFailure(w, message, response)
+		writeFailure(w, r, message, response)
 	}
 }
 
-func (s *Server) executeHTTP(r *http.Request, route *route, body []byte) (*onelogv1.Request, *onelogv1.Response) {
-	message, timeout, failure := route.decodeRequest(r, body)
+func (s *Server) executeHTTP(ctx context.Context, r *http.Request, route *route, body []byte) (*onelogv1.Request, *onelogv1.Response) {
+	message, timeout, failure := route.decodeRequest(r, body, format.GetVersion(s.config.Node.LoadTopology()) >= 2)
 	if failure != nil {
 		return nil, request.NewRefusal(0, failure)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), timeout)
-	defer cancel()
+	if timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
 	return message, s.executeRequest(ctx, security.GetPrincipal(r.TLS), message)
-}
-
-// readBody reads a body that fits the route and the budget. The caller must
-// release reservedBytes from s.bodyBytes.
-func (s *Server) readBody(w http.ResponseWriter, r *http.Request, route *route) (body []byte, reservedBytes int64, failure *onelogv1.Error) {
-	switch reservedBytes = r.ContentLength; {
-	case reservedBytes == 0:
-		return nil, 0, nil
-	case reservedBytes > route.maxBodySize:
-		return nil, 0, request.NewTooLargeError("body size in bytes", int(reservedBytes), int(route.maxBodySize))
-	case reservedBytes < 0:
-		reservedBytes = route.maxBodySize
-	}
-	if !s.bodyBytes.TryAcquire(reservedBytes) {
-		return nil, 0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, "concurrent request bodies exceed %d bytes", s.config.BufferBudget)
-	}
-	controller := http.NewResponseController(w)
-	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-	body, err := io.ReadAll(io.LimitReader(r.Body, route.maxBodySize+1))
-	// A deadline that passed after the body would cancel the request's context.
-	_ = controller.SetReadDeadline(time.Time{})
-	if err != nil {
-		failure = request.NewInvalidError("read request body: %v", err)
-	} else if int64(len(body)) > route.maxBodySize {
-		failure = request.NewTooLargeError("size in bytes of the chunks so far", len(body), int(route.maxBodySize))
-	}
-	return body, reservedBytes, failure
 }
 
 // refuseBody replies at once, and then discards the body for a while. Many clients
@@ -131,7 +128,7 @@ func refuseBody(w http.ResponseWriter, r *http.Request, failure *onelogv1.Error)
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(discardTimeout))
 	w.Header().Set("Connection", "close")
-	writeRefusal(w, failure)
+	writeRefusal(w, r, failure)
 	if controller.Flush() == nil {
 		_, _ = io.Copy(io.Discard, r.Body)
 	}
@@ -144,7 +141,7 @@ func setETag(w http.ResponseWriter, version uint64) {
 	}
 }
 
-func writeValue(w http.ResponseWriter, _ *onelogv1.Request, response *onelogv1.Response) {
+func writeValue(w http.ResponseWriter, r *http.Request, _ *onelogv1.Request, response *onelogv1.Response) {
 	result, header := response.Results[0], w.Header()
 	// Heuristic caching would make a linearizable read stale.
 	header.Set("Cache-Control", "no-store")
@@ -153,6 +150,18 @@ func writeValue(w http.ResponseWriter, _ *onelogv1.Request, response *onelogv1.R
 		return
 	}
 	setETag(w, result.Version)
+	// decodeRequest has validated the headers. The order is that of RFC 9110, section 13.2.2.
+	switch conditions, _ := parsePreconditions(r.Header); {
+	case !conditions.ifMatch.containsVersion(result.Version):
+		outcome := request.FormatOutcome(request.ConditionFailed)
+		writeJSON(w, http.StatusPreconditionFailed, jsonapi.Error{
+			Code: outcome, Outcome: outcome, Message: fmt.Sprintf("the version is %d, which If-Match excludes", result.Version), Record: &jsonapi.Record{Version: result.Version},
+		})
+		return
+	case !conditions.ifNoneMatch.containsVersion(result.Version):
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Length", strconv.Itoa(len(result.Value)))
 	if result.ExpiresAtMs != 0 {
@@ -161,16 +170,16 @@ func writeValue(w http.ResponseWriter, _ *onelogv1.Request, response *onelogv1.R
 	_, _ = w.Write(result.Value)
 }
 
-func writeResult(w http.ResponseWriter, message *onelogv1.Request, response *onelogv1.Response) {
+func writeResult(w http.ResponseWriter, _ *http.Request, message *onelogv1.Request, response *onelogv1.Response) {
 	setETag(w, response.Results[0].Version)
 	writeJSON(w, http.StatusOK, jsonapi.NewResult(message.Operations[0], response.Results[0]))
 }
 
-func writeTransaction(w http.ResponseWriter, message *onelogv1.Request, response *onelogv1.Response) {
+func writeTransaction(w http.ResponseWriter, _ *http.Request, message *onelogv1.Request, response *onelogv1.Response) {
 	writeJSON(w, http.StatusOK, jsonapi.NewTransaction(message, response))
 }
 
-func writePage(w http.ResponseWriter, _ *onelogv1.Request, response *onelogv1.Response) {
+func writePage(w http.ResponseWriter, _ *http.Request, _ *onelogv1.Request, response *onelogv1.Response) {
 	w.Header().Set("Cache-Control", "no-store")
 	writeJSON(w, http.StatusOK, jsonapi.NewPage(response))
 }

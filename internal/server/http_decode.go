@@ -18,14 +18,18 @@ const maxTimeout = 10 * time.Minute
 
 // httpInput is an HTTP request to a known route.
 type httpInput struct {
-	key, body []byte
-	query     url.Values
-	header    http.Header
+	key, body     []byte
+	query         url.Values
+	header        http.Header
+	preconditions preconditions
+	// hasFormatVersion2 is false while the cluster may contain nodes of format version 1.
+	hasFormatVersion2 bool
 }
 
 // decodeRequest refuses what it would otherwise ignore, because a misspelled ttl
-// or a dropped condition changes the meaning of a write.
-func (r *route) decodeRequest(httpRequest *http.Request, body []byte) (*onelogv1.Request, time.Duration, *onelogv1.Error) {
+// or a dropped condition changes the meaning of a write. The timeout is 0 unless
+// the request names one.
+func (r *route) decodeRequest(httpRequest *http.Request, body []byte, hasFormatVersion2 bool) (*onelogv1.Request, time.Duration, *onelogv1.Error) {
 	query, err := url.ParseQuery(httpRequest.URL.RawQuery)
 	if err != nil {
 		return nil, 0, request.NewInvalidError("invalid query: %v", err)
@@ -35,7 +39,7 @@ func (r *route) decodeRequest(httpRequest *http.Request, body []byte) (*onelogv1
 			return nil, 0, request.NewInvalidError("query parameter %.40q is unknown or repeated; expected one of %q", name, append([]string{"timeout"}, r.parameters...))
 		}
 	}
-	timeoutMs := uint64(defaultTimeout.Milliseconds())
+	var timeoutMs uint64
 	var failure *onelogv1.Error
 	if query.Has("timeout") {
 		if timeoutMs, failure = jsonapi.ParseDuration("timeout", query.Get("timeout")); failure != nil {
@@ -43,17 +47,38 @@ func (r *route) decodeRequest(httpRequest *http.Request, body []byte) (*onelogv1
 		}
 	}
 	// The escaped path starts with r.path, so the decoded path does too.
-	input := httpInput{key: []byte(httpRequest.URL.Path[len(r.path):]), body: body, query: query, header: httpRequest.Header}
-	for _, name := range []string{"Idempotency-Key", "Idempotency-Retention", "If-Match", "If-None-Match"} {
-		if len(input.header[name]) > 1 {
-			return nil, 0, request.NewInvalidError("header %s is repeated", name)
-		}
-		if r.method == http.MethodPost && strings.HasPrefix(name, "If-") && input.header[name] != nil {
-			return nil, 0, request.NewInvalidError("header %s applies only to PUT and DELETE", name)
-		}
+	input := httpInput{key: []byte(httpRequest.URL.Path[len(r.path):]), body: body, query: query, header: httpRequest.Header, hasFormatVersion2: hasFormatVersion2}
+	if failure = r.checkHeaders(input.header); failure == nil {
+		input.preconditions, failure = parsePreconditions(input.header)
+	}
+	if failure != nil {
+		return nil, 0, failure
 	}
 	message, failure := r.decode(input)
 	return message, time.Duration(min(timeoutMs, uint64(maxTimeout.Milliseconds()))) * time.Millisecond, failure
+}
+
+func (r *route) checkHeaders(header http.Header) *onelogv1.Error {
+	switch {
+	case len(header[idempotencyKeyHeader]) > 1 || len(header["Idempotency-Retention"]) > 1:
+		return request.NewInvalidError("header Idempotency-Key or Idempotency-Retention is repeated")
+	case r.path != recordPath && (header["If-Match"] != nil || header["If-None-Match"] != nil):
+		return request.NewInvalidError("headers If-Match and If-None-Match apply only to %sKEY", recordPath)
+	case header["Content-Range"] != nil:
+		// RFC 9110, section 14.5: the part would replace the whole value.
+		return request.NewInvalidError("header Content-Range is not supported: send the whole value")
+	}
+	return nil
+}
+
+// findContentCoding returns the first Content-Encoding other than identity, or "".
+func findContentCoding(header http.Header) string {
+	for coding := range strings.SplitSeq(strings.Join(header["Content-Encoding"], ","), ",") {
+		if coding = strings.TrimSpace(coding); coding != "" && !strings.EqualFold(coding, "identity") {
+			return coding
+		}
+	}
+	return ""
 }
 
 func (i httpInput) parseConsistency() (onelogv1.Consistency, *onelogv1.Error) {
@@ -70,9 +95,14 @@ func decodeScan(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	if err != nil {
 		return nil, request.NewInvalidError("limit %.40q is not an integer from 0 to %d", input.query.Get("limit"), request.MaxScanLimit)
 	}
+	allowEmpty, err := strconv.ParseBool(cmp.Or(input.query.Get("allow_empty"), "false"))
+	if err != nil {
+		return nil, request.NewInvalidError("allow_empty %.40q is neither true nor false", input.query.Get("allow_empty"))
+	}
 	consistency, failure := input.parseConsistency()
 	return &onelogv1.Request{Scan: &onelogv1.ScanRequest{
 		Prefix: []byte(input.query.Get("prefix")), StartAfter: []byte(input.query.Get("start_after")), Limit: uint32(limit), Consistency: consistency,
+		AllowEmpty: allowEmpty,
 	}}, failure
 }
 
@@ -109,31 +139,11 @@ func decodeTransaction(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	return message, requireIdentity(message)
 }
 
-// addCondition applies If-Match and If-None-Match.
-func (i httpInput) addCondition(operation *onelogv1.Operation) *onelogv1.Error {
-	ifMatch, ifAbsent := i.header.Get("If-Match"), i.header["If-None-Match"] != nil
-	if ifAbsent && i.header.Get("If-None-Match") != "*" {
-		return request.NewInvalidError("If-None-Match is %.40q, expected *", i.header.Get("If-None-Match"))
-	}
-	if i.header["If-Match"] != nil && ifMatch != "*" {
-		version, err := strconv.ParseUint(strings.Trim(ifMatch, `"`), 10, 64)
-		if err != nil {
-			return request.NewInvalidError(`If-Match is %.40q, expected * or one version such as "12"`, ifMatch)
-		}
-		operation.Condition, operation.ExpectedVersion = onelogv1.Condition_CONDITION_VERSION, version
-	}
-	return jsonapi.AddPresenceCondition(operation, ifAbsent, ifMatch == "*")
-}
-
 // newWrite adds the identity headers to operations, unless decoding them ended in failure.
 func (i httpInput) newWrite(failure *onelogv1.Error, operations ...*onelogv1.Operation) (*onelogv1.Request, *onelogv1.Error) {
 	message := &onelogv1.Request{Operations: operations}
-	retention := i.header["Idempotency-Retention"]
-	if i.header["Idempotency-Key"] != nil || retention != nil {
-		message.Idempotency = &onelogv1.Idempotency{Key: []byte(i.header.Get("Idempotency-Key"))}
-	}
-	if failure == nil && retention != nil {
-		message.Idempotency.RetentionMs, failure = jsonapi.ParseDuration("Idempotency-Retention", retention[0])
+	if failure == nil {
+		message.Idempotency, failure = i.parseIdentity()
 	}
 	return message, failure
 }

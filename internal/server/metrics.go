@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -16,16 +17,19 @@ const outcomeCount = request.Unknown + 1
 type protocolMetrics struct {
 	responseCounts [outcomeCount]prometheus.Counter
 	duration       prometheus.Observer
+	node           Node
 }
 
 type metrics struct {
-	stream, unary, http protocolMetrics
-	forwardedCount      prometheus.Counter
-	batchSize           prometheus.Observer
-	streamCount         prometheus.Gauge
+	stream, unary, http          protocolMetrics
+	forwardedCount               prometheus.Counter
+	batchSize                    prometheus.Observer
+	streamCount, connectionCount prometheus.Gauge
+	// These count the connections that the server has closed.
+	idleConnectionCount, stalledConnectionCount prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer) metrics {
+func newMetrics(registry prometheus.Registerer, pools budget.Pools, node Node) metrics {
 	factory := promauto.With(registry)
 	responseCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "onelog_api_responses_total", Help: "Responses to reads and writes, including redirects and leader probes.",
@@ -35,13 +39,25 @@ func newMetrics(registry prometheus.Registerer) metrics {
 		Buckets: prometheus.ExponentialBuckets(100e-6, 2, 17),
 	}, []string{"protocol"})
 	newProtocolMetrics := func(protocol string) (result protocolMetrics) {
-		result.duration = durations.WithLabelValues(protocol)
+		result.duration, result.node = durations.WithLabelValues(protocol), node
 		for outcome := request.Applied; outcome < outcomeCount; outcome++ {
 			result.responseCounts[outcome] = responseCounts.WithLabelValues(protocol, request.FormatOutcome(outcome))
 		}
 		return result
 	}
+	for name, pool := range map[string]*budget.Budget{"input": pools.Input, "requests": pools.Requests, "results": pools.Results} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "onelog_api_memory_bytes", Help: "Memory that is charged to clients.", ConstLabels: prometheus.Labels{"pool": name},
+		}, func() float64 { return float64(pool.GetUsage()) })
+	}
+	closedCounts := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "onelog_api_closed_connections_total", Help: "Connections that were closed to admit or serve other clients.",
+	}, []string{"reason"})
 	return metrics{
+		connectionCount:        factory.NewGauge(prometheus.GaugeOpts{Name: "onelog_api_connections", Help: "Open gRPC and HTTP connections."}),
+		idleConnectionCount:    closedCounts.WithLabelValues("idle"),
+		stalledConnectionCount: closedCounts.WithLabelValues("stalled"),
+
 		stream: newProtocolMetrics("stream"),
 		unary:  newProtocolMetrics("unary"),
 		http:   newProtocolMetrics("http"),
@@ -60,10 +76,24 @@ func (m *protocolMetrics) observeResponse(response *onelogv1.Response, startTime
 	m.duration.Observe(time.Since(startTime).Seconds())
 }
 
+// isServerRefusal reports whether a server or its forwarder made failure. A node counts the other refusals itself.
+func isServerRefusal(failure *onelogv1.Error) bool {
+	switch failure.Reason {
+	case request.ReasonNodeMemory, request.ReasonNotJoined, request.ReasonIncompleteRequest,
+		request.ReasonClientMemory, request.ReasonClientBacklog, request.ReasonConnectionFailed, request.ReasonClientClosed:
+		return failure.Code != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT
+	default:
+		return false
+	}
+}
+
 func (m *protocolMetrics) countResponses(responses ...*onelogv1.Response) {
 	var counts [outcomeCount]int
 	for _, response := range responses {
 		counts[response.Outcome]++
+		if response.Error != nil && isServerRefusal(response.Error) {
+			m.node.CountRefusal(response.Error.Reason)
+		}
 	}
 	for outcome := request.Applied; outcome < outcomeCount; outcome++ {
 		if counts[outcome] > 0 {

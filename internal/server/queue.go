@@ -12,21 +12,24 @@ import (
 
 const (
 	// maxQueuedBytes is the size of unsent responses at which a stream stops
-	// receiving. Requests that were received before can exceed it.
+	// receiving, so that it leaves memory to the connection's other calls.
 	maxQueuedBytes = 4 << 20
-	// A response above largeResponseSize also counts against Config.BufferBudget,
-	// of which one stream may take half.
-	largeResponseSize = 4 << 10
-	// responseOverhead and resultOverhead estimate the memory of the structs.
-	responseOverhead = 128
-	resultOverhead   = 128
+	// A response above urgentResultSize is sent without waiting for others.
+	urgentResultSize = 4 << 10
 )
 
-// responseQueue holds a stream's unsent responses. It is the node.Sink of the
-// stream's requests.
+// sendTrigger wakes the sender of a queue. See rpc.BatchTrigger.
+type sendTrigger interface {
+	Update(queuedCount, pendingCount int) (mustFire bool)
+	Fire()
+	Reset()
+}
+
+// responseQueue holds a stream's unsent responses, with their charges.
 type responseQueue struct {
-	server  *Server
-	trigger *rpc.BatchTrigger
+	server     *Server
+	connection *connection
+	trigger    sendTrigger
 	// emptied wakes a receiver that waits for capacity.
 	emptied chan struct{}
 
@@ -39,60 +42,58 @@ type responseQueue struct {
 
 // queuedResponses is the work of the stream's sender.
 type queuedResponses struct {
-	responses        []*onelogv1.Response
-	size, largeBytes int64
+	responses []*onelogv1.Response
+	size      int
+	// messageBytes is the charge of the batches that these responses complete.
+	messageBytes int64
 	// needsPong asks for a message even without responses. isLast ends the stream.
 	needsPong, isLast bool
 }
 
-func newResponseQueue(server *Server) *responseQueue {
-	return &responseQueue{server: server, trigger: rpc.NewBatchTrigger(), emptied: make(chan struct{}, 1)}
+func newResponseQueue(server *Server, c *connection, trigger sendTrigger) *responseQueue {
+	return &responseQueue{server: server, connection: c, trigger: trigger, emptied: make(chan struct{}, 1)}
 }
 
-func estimateSize(response *onelogv1.Response) int {
-	size := responseOverhead + len(response.Error.GetMessage())
-	for _, result := range response.Results {
-		size += resultOverhead + len(result.Key) + len(result.Value)
-	}
-	return size
+func estimateSize(response *onelogv1.Response, resultSize int) int {
+	return responseOverhead + len(response.Error.GetMessage()) + resultSize
 }
 
-// Reply implements node.Sink. It cannot block, so it drops a large response that
-// exceeds the budget. The client repeats the request, which reads again or gets
-// the stored result.
-func (q *responseQueue) Reply(response *onelogv1.Response) {
-	size, budget := int64(estimateSize(response)), q.server.config.BufferBudget
+// addResponse takes over the response's charge from the reservation that covered it.
+func (q *responseQueue) addResponse(batch *requestBatch, response *onelogv1.Response) {
+	resultSize, messageBytes := request.GetResultSize(response), int64(0)
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	if batch.pendingCount--; batch.pendingCount == 0 {
+		messageBytes = batch.messageBytes
+	}
+	if q.pendingCount--; q.pendingCount == 0 {
+		q.connection.endRequest()
+	}
 	if q.isClosed {
+		q.mutex.Unlock()
+		q.connection.memory.Requests.Release(messageBytes + smallResponseCharge)
 		return
 	}
-	if size > largeResponseSize {
-		// A stream's first large response always fits, so slow readers block no other.
-		if q.queued.largeBytes > 0 && (q.queued.largeBytes+size > budget/2 || q.server.largeResponseBytes.Load()+size > budget) {
-			response, size = newDroppedResponse(response.Id, size), responseOverhead
-		} else {
-			q.queued.largeBytes += size
-			q.server.largeResponseBytes.Add(size)
-		}
+	defer q.mutex.Unlock()
+	if charge := request.GetResultCharge(resultSize); charge > 0 {
+		q.connection.memory.Results.Charge(charge)
 	}
 	q.queued.responses = append(q.queued.responses, response)
-	q.queued.size += size
-	q.pendingCount--
-	if q.trigger.Update(len(q.queued.responses), q.pendingCount) || size > largeResponseSize {
+	q.queued.size += estimateSize(response, resultSize)
+	q.queued.messageBytes += messageBytes
+	if q.trigger.Update(len(q.queued.responses), q.pendingCount) || resultSize > urgentResultSize {
 		q.trigger.Fire()
 	}
 }
 
-func newDroppedResponse(id uint64, size int64) *onelogv1.Response {
-	return &onelogv1.Response{Id: id, Outcome: request.Unknown, Error: request.NewError(onelogv1.ErrorCode_ERROR_CODE_OVERLOADED,
-		"response of %d bytes was dropped, because earlier responses have not been read", size)}
-}
-
-func (q *responseQueue) addPending(count int) {
+// addPending returns the new number of requests without a response.
+func (q *responseQueue) addPending(count int) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.pendingCount == 0 {
+		q.connection.beginRequest()
+	}
 	q.pendingCount += count
+	return q.pendingCount
 }
 
 func (q *responseQueue) requestPong() {
@@ -111,7 +112,7 @@ func (q *responseQueue) endRequests() {
 }
 
 // takeResponses empties the queue, whose buffer becomes spare. The caller must
-// subtract the result's largeBytes from the server's count.
+// release the result's charges.
 func (q *responseQueue) takeResponses(spare []*onelogv1.Response) queuedResponses {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -125,28 +126,51 @@ func (q *responseQueue) takeResponses(spare []*onelogv1.Response) queuedResponse
 	return taken
 }
 
+func (q *responseQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.queued.size >= maxQueuedBytes
+}
+
 // waitForCapacity blocks while the client does not read its responses.
 func (q *responseQueue) waitForCapacity(ctx context.Context) error {
-	for {
-		q.mutex.Lock()
-		isFull := q.queued.size >= maxQueuedBytes
-		q.mutex.Unlock()
-		if !isFull {
-			return nil
-		}
+	for q.isFull() {
 		select {
 		case <-q.emptied:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+	return nil
 }
 
 // closeQueue discards the queued and all later responses.
 func (q *responseQueue) closeQueue() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.server.largeResponseBytes.Add(-q.queued.largeBytes)
+	discarded := q.queued
 	q.queued, q.isClosed = queuedResponses{}, true
 	q.trigger.Reset()
+	q.mutex.Unlock()
+	q.discardResponses(discarded)
+}
+
+func (q *responseQueue) discardResponses(discarded queuedResponses) {
+	for len(discarded.responses) > 0 {
+		_, requestBytes, resultBytes := discarded.takeMessage()
+		q.connection.memory.Requests.Release(requestBytes)
+		q.connection.memory.Results.Release(resultBytes)
+	}
+}
+
+// takeMessage removes the responses that fill one message, and returns their charges.
+func (r *queuedResponses) takeMessage() (responses []*onelogv1.Response, requestBytes, resultBytes int64) {
+	count := 0
+	for size := 0; count < len(r.responses) && size < rpc.MaxBatchSize; count++ {
+		resultSize := request.GetResultSize(r.responses[count])
+		size += estimateSize(r.responses[count], resultSize)
+		resultBytes += request.GetResultCharge(resultSize)
+	}
+	responses, r.responses = r.responses[:count], r.responses[count:]
+	requestBytes, r.messageBytes = r.messageBytes+int64(count)*smallResponseCharge, 0
+	return responses, requestBytes, resultBytes
 }

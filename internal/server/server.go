@@ -7,31 +7,31 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const (
-	// defaultTimeout applies to a request without a deadline.
-	defaultTimeout = 5 * time.Second
-	// minBufferBudget fits the largest request and the largest response.
-	minBufferBudget = 32 << 20
-)
+// defaultTimeout applies to a request without a deadline, and starts again after a wait for memory.
+const defaultTimeout = 5 * time.Second
 
 // Node is the part of *node.Node that the server uses.
 type Node interface {
@@ -39,19 +39,26 @@ type Node interface {
 	LoadTopology() *nodev1.Topology
 	GetClusterTime() uint64
 	IsReady() bool
+	SelectLoop() *eventloop.Loop
+	CountRefusal(reason onelogv1.RefusalReason)
 }
 
 // Config configures a Server.
 type Config struct {
 	Node Node
-	// Dial connects to other nodes' client addresses.
-	Dial   func(address string) (*grpc.ClientConn, error)
+	// Dialer connects to other nodes' client addresses.
+	Dialer rpc.Dialer
 	Logger *slog.Logger
+	// CheckCaller, if set, precedes each stream of requests, and each administrative call but GetTopology.
+	CheckCaller func(ctx context.Context, caller rpc.Process) error
+	// SetProcessHeader, if set, describes the process in a response that has the addresses of topology.
+	SetProcessHeader func(ctx context.Context, topology *nodev1.Topology)
 	// Registry receives the server's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
-	// BufferBudget bounds, each by itself, the bytes of HTTP bodies, of forwarded
-	// requests and of large unsent responses. It is at least 32 MiB.
-	BufferBudget int64
+	// MemoryBudget is that of the process. Clients get about two fifths of it.
+	MemoryBudget int64
+	// MaxConnectionCount, unless 0, lowers the limit that follows from MemoryBudget.
+	MaxConnectionCount int
 }
 
 // Server serves one node's data API.
@@ -63,28 +70,50 @@ type Server struct {
 	viewMutex sync.Mutex
 	isClosed  bool
 
-	// draining is closed when the node has stopped.
-	draining chan struct{}
-	group    sync.WaitGroup
+	// draining ends when the node stops.
+	draining                 context.Context
+	startDraining            context.CancelFunc
+	group, framedConnections sync.WaitGroup
 
-	bodyBytes *semaphore.Weighted
-	// largeResponseBytes counts the large responses that all streams hold.
-	largeResponseBytes atomic.Int64
+	startTime time.Time
+	pools     budget.Pools
+	// callBytes bounds the goroutines and receive windows of gRPC calls.
+	callBytes *semaphore.Weighted
+	// unaryCount counts the unary and HTTP requests in progress. Their callers can open any number
+	// of connections, so admission control takes them all for one client.
+	unaryCount atomic.Int32
+
+	connectionMutex  sync.Mutex
+	connections      map[*connection]struct{}
+	connectionClosed chan struct{}
 }
 
 // New returns a server. The caller must call Close.
 func New(config Config) *Server {
-	config.BufferBudget = max(config.BufferBudget, minBufferBudget)
+	overheadBudget := max(config.MemoryBudget/overheadDivisor, minOverheadBudget)
+	config.MaxConnectionCount = min(cmp.Or(config.MaxConnectionCount, math.MaxInt), int(overheadBudget/connectionOverhead))
+	pools := budget.NewPools(config.MemoryBudget)
+	draining, startDraining := context.WithCancel(context.Background())
 	return &Server{
-		config:    config,
-		metrics:   newMetrics(config.Registry),
-		draining:  make(chan struct{}),
-		bodyBytes: semaphore.NewWeighted(config.BufferBudget),
+		config:           config,
+		metrics:          newMetrics(config.Registry, pools, config.Node),
+		draining:         draining,
+		startDraining:    startDraining,
+		startTime:        time.Now(),
+		pools:            pools,
+		callBytes:        semaphore.NewWeighted(overheadBudget),
+		connections:      map[*connection]struct{}{},
+		connectionClosed: make(chan struct{}, 1),
 	}
 }
 
-// Drain asks the clients of all streams to finish them. Call it at most once.
-func (s *Server) Drain() { close(s.draining) }
+// GetChargedBytes returns the memory that requests hold.
+func (s *Server) GetChargedBytes() int64 {
+	return s.pools.Input.GetUsage() + s.pools.Requests.GetUsage() + s.pools.Results.GetUsage()
+}
+
+// getUptime returns the monotonic time since New, which is never 0.
+func (s *Server) getUptime() time.Duration { return time.Since(s.startTime) + 1 }
 
 // Close ends forwarding. Call it after the gRPC and HTTP servers have stopped.
 func (s *Server) Close() {
@@ -126,21 +155,35 @@ func (c *caller) admitRequest(view *clusterView, message *onelogv1.Request) (uin
 }
 
 func newNotJoinedError() *onelogv1.Error {
-	return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node has not joined a cluster; see \"onelog init\" and \"onelog node add\"")
+	return request.NewRefusalError(request.ReasonNotJoined, "node has not joined a cluster, or no peer has confirmed its address since it started; see \"onelog init\", \"onelog node add\" and \"onelog status\"")
 }
 
-// channelSink passes one response to a waiting goroutine. Its capacity is 1.
-type channelSink chan *onelogv1.Response
-
-func (s channelSink) Reply(response *onelogv1.Response) { s <- response }
-
-// executeRequest serves one unary or HTTP request.
+// executeRequest serves one unary or HTTP request, whose lease is in ctx.
 func (s *Server) executeRequest(ctx context.Context, principal *security.Principal, message *onelogv1.Request) *onelogv1.Response {
 	view := s.loadView()
 	shard, failure := (&caller{Principal: principal}).admitRequest(view, message)
 	if failure != nil {
 		return request.NewRefusal(0, failure)
 	}
+	s.unaryCount.Add(1)
+	defer s.unaryCount.Add(-1)
+	l := getLease(ctx)
+	defer l.releaseResults()
+	response := s.attemptRequest(ctx, l, view, shard, message)
+	for response.Error.GetRequiredResultSize() != 0 {
+		size := int(response.Error.RequiredResultSize)
+		l.releaseResults()
+		if err := acquireBytes(ctx, l.account, request.GetResultCharge(size)); err != nil {
+			return mergeResponses(message, response, request.NewRefusal(0, newMemoryError(err)))
+		}
+		l.size, message.MaxResultSize = size, 0
+		response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message))
+	}
+	return response
+}
+
+// attemptRequest tries the local node and then the leader.
+func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView, shard uint32, message *onelogv1.Request) *onelogv1.Response {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
@@ -148,21 +191,20 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 	}
 	needsLeader := !request.IsRead(message) || request.GetConsistency(message) == onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	if needsLeader && view.isLedElsewhere(shard) {
-		s.metrics.forwardedCount.Inc()
-		return view.router.Do(ctx, message)
+		return s.forwardRequest(ctx, l, view, message)
 	}
-	responses := make(channelSink, 1)
-	s.config.Node.Submit([]node.Call{{Shard: shard, Request: message, Sink: responses}})
+	s.config.Node.Submit([]node.Call{{
+		Shard: shard, Request: message, Sink: l, Account: l.account, ReservedSize: l.size, Context: ctx, ClientLoad: uint32(s.unaryCount.Load()),
+	}})
 	select {
-	case local := <-responses:
+	case local := <-l.responses:
 		if !shouldForward(message, local) {
 			return local
 		}
 		if local.Error.LeaderNodeId != 0 {
 			view.redirectTimes[shard].Store(new(time.Now()))
 		}
-		s.metrics.forwardedCount.Inc()
-		return mergeResponses(message, local, view.router.Do(ctx, message))
+		return mergeResponses(message, local, s.forwardRequest(ctx, l, view, message))
 	case <-ctx.Done():
 		response := request.NewRefusal(0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v: no response for shard %d", ctx.Err(), shard))
 		if !request.IsRead(message) {
@@ -172,6 +214,14 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 	}
 }
 
+func (s *Server) forwardRequest(ctx context.Context, l *lease, view *clusterView, message *onelogv1.Request) *onelogv1.Response {
+	s.metrics.forwardedCount.Inc()
+	l.limitForwarded(message, 0)
+	response := detachResponse(view.router.Do(ctx, message))
+	l.chargeResponse(response)
+	return response
+}
+
 // shouldForward reports whether another attempt is useful and safe after the
 // local node's response.
 func shouldForward(message *onelogv1.Request, local *onelogv1.Response) bool {
@@ -179,12 +229,12 @@ func shouldForward(message *onelogv1.Request, local *onelogv1.Response) bool {
 		(local.Outcome == request.NotApplied || request.IsRead(message) || request.HasIdentity(message))
 }
 
-// mergeResponses returns the outcome of the local and forwarded attempts together.
-func mergeResponses(message *onelogv1.Request, local, forwarded *onelogv1.Response) *onelogv1.Response {
-	if local.Outcome == request.Unknown && !request.IsRead(message) {
-		router.KeepUnknown(forwarded)
+// mergeResponses returns the outcome of two attempts together.
+func mergeResponses(message *onelogv1.Request, earlier, later *onelogv1.Response) *onelogv1.Response {
+	if earlier.Outcome == request.Unknown && !request.IsRead(message) {
+		router.KeepUnknown(later)
 	}
-	return forwarded
+	return later
 }
 
 // requireIdentity refuses a transaction that writes without an identity, also if

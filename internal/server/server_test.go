@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -9,12 +10,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/server/servertest"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -48,13 +51,33 @@ func newBatch(operationType onelogv1.OperationType, count int) *onelogv1.Request
 	return batch
 }
 
-// exchangeBatch sends batch on a new stream, and returns the responses until its end.
-func exchangeBatch(t *testing.T, stub onelogv1.KVClient, batch *onelogv1.RequestBatch, readDelay time.Duration) (responses []*onelogv1.Response, err error) {
-	stream, err := stub.Stream(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(batch))
-	require.NoError(t, stream.CloseSend())
-	time.Sleep(readDelay)
+// openFunc opens a stream to a node, which ends with ctx.
+type openFunc func(ctx context.Context, nodeID uint32) rpc.RequestStream
+
+// runWithEachProtocol runs a test of streams over gRPC and over the framed protocol.
+func runWithEachProtocol(t *testing.T, test func(*testing.T, *servertest.Cluster, openFunc)) {
+	for name, openStream := range map[string]func(rpc.Dialer, context.Context, string, uint64) (rpc.RequestStream, error){
+		"gRPC": rpc.Dialer.OpenGRPCStream, "framed": rpc.Dialer.OpenFramedStream,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *servertest.Cluster) {
+				test(t, c, func(ctx context.Context, nodeID uint32) rpc.RequestStream {
+					stream, err := openStream(rpc.Dialer{Network: c.Network}, ctx, servertest.GetAddress(nodeID), c.Topology.Load().ClusterId)
+					require.NoError(t, err)
+					return stream
+				})
+			})
+		})
+	}
+}
+
+func encodeFrame(batch *onelogv1.RequestBatch) []byte {
+	encoded, _ := batch.MarshalVT()
+	return rpc.SealFrame(append(make([]byte, rpc.FrameHeaderSize), encoded...), 0)
+}
+
+// receiveAll returns the responses until the end of a stream, and the error that ends it.
+func receiveAll(stream rpc.RequestStream) (responses []*onelogv1.Response, err error) {
 	for {
 		received, err := stream.Recv()
 		if err != nil {
@@ -62,6 +85,14 @@ func exchangeBatch(t *testing.T, stub onelogv1.KVClient, batch *onelogv1.Request
 		}
 		responses = append(responses, received.Responses...)
 	}
+}
+
+// exchangeBatch sends batch as the only one of a stream, and returns the responses until its end.
+func exchangeBatch(t *testing.T, stream rpc.RequestStream, batch *onelogv1.RequestBatch, readDelay time.Duration) ([]*onelogv1.Response, error) {
+	require.NoError(t, stream.SendFrame(encodeFrame(batch)))
+	require.NoError(t, stream.CloseSend())
+	time.Sleep(readDelay)
+	return receiveAll(stream)
 }
 
 func TestForwarding_KeepsIdentity(t *testing.T) {
@@ -165,11 +196,11 @@ func TestForwarding_EndsAfterDefaultTimeoutWhenHintsAreCircular(t *testing.T) {
 }
 
 func TestStream_ForwardsUnlessDisabled(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+	runWithEachProtocol(t, func(t *testing.T, _ *servertest.Cluster, open openFunc) {
 		for disablesForwarding, expected := range map[bool]onelogv1.Outcome{false: request.Applied, true: request.NotApplied} {
 			batch := newBatch(request.Put, 50)
 			batch.DisableForwarding = disablesForwarding
-			responses, err := exchangeBatch(t, c.NewStub(2), batch, 0)
+			responses, err := exchangeBatch(t, open(t.Context(), 2), batch, 0)
 			require.ErrorIs(t, err, io.EOF)
 			ids := map[uint64]bool{}
 			for _, response := range responses {
@@ -182,10 +213,10 @@ func TestStream_ForwardsUnlessDisabled(t *testing.T) {
 }
 
 func TestStream_RefusesBadRequestsAndServesTheRest(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+	runWithEachProtocol(t, func(t *testing.T, _ *servertest.Cluster, open openFunc) {
 		batch := newBatch(request.Get, 1)
 		batch.Requests = append(batch.Requests, &onelogv1.Request{Id: 1}, &onelogv1.Request{Id: 2, ProbeShardId: 99}, &onelogv1.Request{Id: 3, ProbeShardId: 1})
-		responses, _ := exchangeBatch(t, c.NewStub(1), batch, 0)
+		responses, _ := exchangeBatch(t, open(t.Context(), 1), batch, 0)
 		resultCounts, outcomes := make([]int, 4), make([]onelogv1.Outcome, 4)
 		for _, response := range responses {
 			resultCounts[response.Id], outcomes[response.Id] = len(response.Results), response.Outcome
@@ -196,52 +227,32 @@ func TestStream_RefusesBadRequestsAndServesTheRest(t *testing.T) {
 }
 
 func TestStream_RefusesBatchWithTooManyElements(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
-		_, err := exchangeBatch(t, c.NewStub(1), newBatch(request.Put, request.MaxBatchRequestCount+1), 0)
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+		_, err := exchangeBatch(t, open(t.Context(), 1), newBatch(request.Put, request.MaxBatchRequestCount+1), 0)
 		require.ErrorContains(t, err, "16385, which exceeds the limit of 16384")
 		batch := newBatch(request.Put, 1)
 		batch.Requests[0].Operations = make([]*onelogv1.Operation, request.MaxBatchOperationCount+1)
-		_, err = exchangeBatch(t, c.NewStub(1), batch, 0)
+		_, err = exchangeBatch(t, open(t.Context(), 1), batch, 0)
 		require.ErrorContains(t, err, "65537, which exceeds the limit of 65536")
 		require.Empty(t, c.TakeWrites())
-	})
-}
-
-func TestStream_BoundsLargeResponsesForSlowReader(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
-		const count = 500
-		value := make([]byte, request.MaxValueSize)
-		c.SetHandler(func(a servertest.Attempt) {
-			a.Reply(&onelogv1.Response{Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1, Value: value}}})
-		})
-		responses, _ := exchangeBatch(t, c.NewStub(1), newBatch(request.Get, count), time.Second)
-		require.Len(t, responses, count)
-		appliedCount := 0
-		for _, response := range responses {
-			if response.Outcome == request.Applied {
-				appliedCount++
-			} else {
-				require.True(t, request.IsTransient(response))
-			}
-		}
-		require.Positive(t, appliedCount)
-		require.Less(t, appliedCount, 48)
+		requireNoCharges(t, c)
 	})
 }
 
 func TestStream_StopsReceivingWhileClientDoesNotRead(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
 		var receivedCount atomic.Int64
 		value := make([]byte, 1000)
 		c.SetHandler(func(a servertest.Attempt) {
 			receivedCount.Add(1)
 			a.Reply(&onelogv1.Response{Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1, Value: value}}})
 		})
-		stream, err := c.NewStub(1).Stream(t.Context())
-		require.NoError(t, err)
-		for range 100 {
-			require.NoError(t, stream.Send(newBatch(request.Get, 1000)))
-		}
+		stream := open(t.Context(), 1)
+		go func() {
+			for range 100 {
+				assert.NoError(t, stream.SendFrame(encodeFrame(newBatch(request.Get, 1000))))
+			}
+		}()
 		time.Sleep(time.Second)
 		require.Less(t, receivedCount.Load(), int64(20000))
 		for responseCount := 0; responseCount < 100*1000; {
@@ -249,6 +260,7 @@ func TestStream_StopsReceivingWhileClientDoesNotRead(t *testing.T) {
 			require.NoError(t, err)
 			responseCount += len(batch.Responses)
 		}
+		requireNoCharges(t, c)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -60,15 +61,16 @@ func (k kvService) Scan(ctx context.Context, in *onelogv1.ScanRequest) (*onelogv
 	return k.executeRequest(ctx, &onelogv1.Request{Scan: in})
 }
 
-func (k kvService) GetRouting(_ context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
+func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
 	topology := k.server.config.Node.LoadTopology()
 	if topology == nil {
 		return nil, status.Error(codes.Unavailable, newNotJoinedError().Message)
 	}
-	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, Version: topology.Version}
+	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version}
 	if in.KnownVersion == 0 || topology.Version > in.KnownVersion {
 		routing = newRouting(topology)
 	}
+	k.server.bindRouting(ctx, topology, routing)
 	routing.Tentative = !k.server.config.Node.IsReady()
 	routing.ClusterTimeMs = k.server.config.Node.GetClusterTime()
 	return routing, nil
@@ -93,11 +95,14 @@ func (k kvService) executeWrite(ctx context.Context, in identified, operation *o
 }
 
 func (k kvService) executeRequest(ctx context.Context, message *onelogv1.Request) (*onelogv1.Response, error) {
+	if err := k.server.checkCallClusterID(ctx); err != nil {
+		return nil, err
+	}
 	startTime := time.Now()
 	response := k.server.executeRequest(ctx, getPrincipal(ctx), message)
 	k.server.metrics.unary.observeResponse(response, startTime)
 	if response.Error != nil {
-		return nil, newStatusError(response)
+		return nil, newCallError(ctx, response, request.IsRead(message))
 	}
 	return response, nil
 }
@@ -106,6 +111,15 @@ func (k kvService) refuseRequest(failure *onelogv1.Error) (*onelogv1.Response, e
 	response := request.NewRefusal(0, failure)
 	k.server.metrics.unary.countResponses(response)
 	return nil, newStatusError(response)
+}
+
+// newCallError is newStatusError for a response that may be transient.
+func newCallError(ctx context.Context, response *onelogv1.Response, isRead bool) error {
+	// A gRPC library sets this on the attempts of its retry policy, and hides earlier ones from its caller.
+	if !isRead && len(metadata.ValueFromIncomingContext(ctx, "grpc-previous-rpc-attempts")) > 0 {
+		markReplayUnknown(response)
+	}
+	return newStatusError(response)
 }
 
 // newStatusError returns a gRPC status with response as its detail.

@@ -1,11 +1,17 @@
 package server
 
 import (
+	"context"
+	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/router"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -56,8 +62,8 @@ func (s *Server) loadView() *clusterView {
 		if previous != nil {
 			s.group.Go(previous.router.Close)
 		}
-		// A router admits up to twice its limit.
-		view.router = router.New(router.Config{Dial: s.config.Dial, IsForwarder: true, MaxOutstandingBytes: s.config.BufferBudget / 2}, newRouting(topology))
+		// Forwarded requests stay charged to their connections, which wait before this limit refuses.
+		view.router = router.New(router.Config{Dialer: s.config.Dialer, IsForwarder: true, MaxOutstandingBytes: s.pools.Requests.GetLimit()}, newRouting(topology))
 		view.getProbeKeys = sync.OnceValue(func() [][]byte { return findProbeKeys(view.getShardCount()) })
 	}
 	s.view.Store(view)
@@ -66,7 +72,9 @@ func (s *Server) loadView() *clusterView {
 
 // newRouting converts a topology. It leaves the cluster time unset.
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
-	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, Version: topology.Version}
+	routing := &onelogv1.Routing{
+		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
+	}
 	for _, descriptor := range topology.Nodes {
 		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
 	}
@@ -74,6 +82,19 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: placement.NodeIds})
 	}
 	return routing
+}
+
+// bindRouting keeps a client of a copy away from the original. A cluster's only node
+// names the address that the client has dialed, and others let the client check theirs.
+func (s *Server) bindRouting(ctx context.Context, topology *nodev1.Topology, routing *onelogv1.Routing) {
+	authority := strings.Join(metadata.ValueFromIncomingContext(ctx, ":authority"), "")
+	if _, _, err := net.SplitHostPort(authority); err == nil && len(topology.Nodes) == 1 {
+		for _, only := range routing.Nodes {
+			only.ClientAddress = authority
+		}
+	} else if s.config.SetProcessHeader != nil {
+		s.config.SetProcessHeader(ctx, topology)
+	}
 }
 
 // findProbeKeys returns a key of each shard. A probe is a linearizable get of it,

@@ -19,11 +19,12 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/daemon"
-	"github.com/dorellpay/onelog/internal/disk"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/settings"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/marker"
 )
 
 // gcPercent lets the heap grow to five times its live size, until the memory
@@ -38,6 +39,9 @@ const heapSampleBytes = 8 << 20
 // executableReserve exceeds the size of the executable. Its mapped pages are
 // resident, but the runtime's memory limit does not count them.
 const executableReserve = 48 << 20
+
+// markerDirectory is in memory, and apart from any disk or volume that may be rolled back.
+const markerDirectory = "/dev/shm"
 
 type serverOptions struct {
 	config     daemon.Config
@@ -89,6 +93,7 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.ClientListenAddress, "client-address", "127.0.0.1:7401", "listen address for gRPC")
 	flags.StringVar(&config.HTTPListenAddress, "http-address", "127.0.0.1:7402", "listen address for HTTP")
 	flags.StringVar(&config.Node.PeerListenAddress, "peer-address", "127.0.0.1:7403", "listen address for Raft traffic")
+	flags.StringSliceVar(&config.HTTPAllowedHosts, "http-allowed-hosts", nil, "further host `names` that HTTP requests without TLS may use, such as that of a load balancer")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "host under which others reach this node (default: the host of each listen address)")
 	flags.StringVar(&config.Node.PeerAddress, "advertise-peer-address", "", "HOST:PORT under which other nodes reach --peer-address, behind a proxy or port mapping")
 	settings.AddTLSFlags(flags, &o.tlsFiles)
@@ -102,8 +107,6 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var((*settings.Size)(&config.Node.LogRetentionBudget), "log-retention-budget", "log that is kept for lagging followers"+formatDefaultSize(node.DefaultLogRetentionBudget))
 	flags.Var((*settings.Size)(&config.Node.SnapshotRate), "snapshot-rate", "bytes per second for snapshots, in each direction"+formatDefaultSize(node.DefaultSnapshotRate))
 	flags.IntVar(&config.Node.WorkerCount, "workers", 0, "goroutines that run Raft groups (0: derived from --cpus)")
-	flags.DurationVar(&config.Node.MaxCyclePause, "max-cycle-pause", 0, "longest pause of a busy worker between batches; set about 8ms if nodes compete for cores")
-	flags.DurationVar(&config.Node.SpareSyncDelay, "spare-sync-delay", 0, "how long a replica that the majority does not need may delay its sync")
 	flags.IntVar(&o.cpuCount, "cpus", 0, "cores to use (0: all)")
 	flags.DurationVar(&config.Cluster.ReplacementDelay, "replacement-delay", cluster.DefaultReplacementDelay, "downtime after which a node's replicas are rebuilt elsewhere")
 	flags.DurationVar(&config.Cluster.ScrubInterval, "scrub-interval", cluster.DefaultScrubInterval, "duration of one comparison of all replicas (negative: off)")
@@ -134,10 +137,15 @@ func (o *serverOptions) completeConfig() (err error) {
 		return err
 	}
 	config.Node.FS, config.Node.Network, config.Node.Clock = disk.NewOS(), network.TCP{}, clock.System{}
+	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime = getCoreBusyTime, getMachineBusyTime
+	config.OpenFileLimit = getOpenFileLimit()
 	handlerOptions := &slog.HandlerOptions{Level: o.logLevel}
 	config.Node.Logger = slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
 	if o.logsJSON {
 		config.Node.Logger = slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
+	}
+	if config.Node.Marker, err = marker.Map(markerDirectory, config.Node.PeerListenAddress); err != nil {
+		config.Node.Logger.Warn("no marker in shared memory: after each start, replicas must compare their logs with other voters", "error", err)
 	}
 	config.Registry = prometheus.NewRegistry()
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -165,6 +173,7 @@ func (o *serverOptions) configureRuntime() {
 	// The limit is soft, so 1/64 of the budget is left for the heap to exceed it.
 	budget := o.config.Node.MemoryBudget
 	limit := max(budget-budget/64-executableReserve, budget/2)
+	limit = max(limit-getForeignBytes(o.config.Node.GetCacheSize()), limit/2)
 	// Huge pages round up, so they get only part of the budget.
 	adviseHugePages(min(budget*7/8, limit))
 	debug.SetMemoryLimit(limit)

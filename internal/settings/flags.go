@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
-	"github.com/dorellpay/onelog/internal/security"
+	"github.com/dorellpay/onelog/internal/server/security"
 )
 
 // AddTLSFlags adds --tls-ca, --tls-cert and --tls-key, with defaults from the environment.

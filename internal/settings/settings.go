@@ -21,9 +21,10 @@ const (
 	FileFlag = "config"
 
 	variablePrefix = "ONELOG_"
-	// clientVariable configures client commands, and may be set in the same shell.
-	clientVariable = "ONELOG_ENDPOINTS"
 )
+
+// clientVariables configure client commands, and may be set in the same shell.
+var clientVariables = []string{"ONELOG_ENDPOINTS", "ONELOG_CLUSTER_ID"}
 
 // getVariableName returns the environment variable of a flag.
 func getVariableName(flagName string) string {
@@ -40,7 +41,7 @@ func Apply(flags *pflag.FlagSet, environment []string) error {
 	for _, entry := range environment {
 		variable, value, _ := strings.Cut(entry, "=")
 		name, hasPrefix := strings.CutPrefix(variable, variablePrefix)
-		if !hasPrefix || variable == clientVariable {
+		if !hasPrefix || slices.Contains(clientVariables, variable) {
 			continue
 		}
 		if err := setFlag(flags, strings.ToLower(name), value); err != nil {

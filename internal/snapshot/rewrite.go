@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,7 +9,7 @@ import (
 )
 
 // newSealer returns a function that sends a stream's chunks with new checksums.
-func newSealer(send func(*nodev1.SnapshotChunk) error) func(*nodev1.SnapshotChunk) error {
+func newSealer(send SendFunc) SendFunc {
 	digest := xxhash.New()
 	return func(chunk *nodev1.SnapshotChunk) (err error) {
 		if chunk.Checksum, err = updateChecksum(digest, chunk); err != nil {
@@ -23,7 +22,7 @@ func newSealer(send func(*nodev1.SnapshotChunk) error) func(*nodev1.SnapshotChun
 // Rewrite sends the stream of receive with edit applied to a copy of its state.
 // It sends a chunk only after Read has verified it, so that the new checksums
 // never cover damaged data.
-func Rewrite(ctx context.Context, receive func() (*nodev1.SnapshotChunk, error), edit func(*nodev1.AppliedState), send func(*nodev1.SnapshotChunk) error) error {
+func Rewrite(ctx context.Context, receive ReceiveFunc, edit func(*nodev1.AppliedState), send SendFunc) error {
 	seal := newSealer(send)
 	var previous *nodev1.SnapshotChunk
 	sendPrevious := func() error {
@@ -50,9 +49,9 @@ func Rewrite(ctx context.Context, receive func() (*nodev1.SnapshotChunk, error),
 }
 
 // WriteEmpty sends a snapshot without records.
-func WriteEmpty(state *nodev1.AppliedState, send func(*nodev1.SnapshotChunk) error) error {
+func WriteEmpty(state *nodev1.AppliedState, send SendFunc) error {
 	seal := newSealer(send)
-	if err := seal(&nodev1.SnapshotChunk{State: state, Records: binary.AppendUvarint(nil, formatVersion)}); err != nil {
+	if err := seal(newFirstChunk(1, state)); err != nil {
 		return err
 	}
 	return seal(&nodev1.SnapshotChunk{Last: true})

@@ -16,14 +16,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
-	formatVersion = 1
+	formatVersion = uint64(format.CurrentVersion)
 	// chunkSize is exceeded by at most one record.
 	chunkSize = 256 << 10
 )
@@ -31,6 +33,12 @@ const (
 // ErrDamaged reports a stream that is incomplete or fails its checksum. It is
 // not disk.ErrCorrupt, because the receiver's own disk is intact.
 var ErrDamaged = errors.New("damaged snapshot")
+
+// SendFunc takes the next chunk of a snapshot, which is valid during the call only.
+type SendFunc = func(*nodev1.SnapshotChunk) error
+
+// ReceiveFunc returns the next chunk of a snapshot, or io.EOF.
+type ReceiveFunc = func() (*nodev1.SnapshotChunk, error)
 
 // NewLimiter returns a limiter for Write, Read and ComputeChecksum, which any
 // number of them may share. A rate of 0 or less is unlimited.
@@ -41,8 +49,9 @@ func NewLimiter(bytesPerSecond int64) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(bytesPerSecond), 4*chunkSize)
 }
 
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, size int) error {
-	for limiter != nil && size > 0 {
+// waitForChunk does not delay the first chunk, whose index the receiver needs for the log tail.
+func waitForChunk(ctx context.Context, limiter *rate.Limiter, chunk *nodev1.SnapshotChunk) error {
+	for size := chunk.SizeVT(); limiter != nil && chunk.State == nil && size > 0; {
 		count := min(size, max(limiter.Burst(), 1))
 		if err := limiter.WaitN(ctx, count); err != nil {
 			return err
@@ -65,39 +74,51 @@ func updateChecksum(digest *xxhash.Digest, chunk *nodev1.SnapshotChunk) (uint64,
 }
 
 // Write sends state, without its replica ID, and the records of view that are
-// live at its shard time. limiter may be nil. send owns each chunk.
-func Write(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send func(*nodev1.SnapshotChunk) error) error {
-	_, err := writeChunks(ctx, state, view, limiter, send)
+// live at its shard time. version is the highest format version that they may
+// have. limiter may be nil.
+func Write(ctx context.Context, version uint32, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send SendFunc) error {
+	_, err := writeChunks(ctx, version, state, view, limiter, send)
 	return err
 }
 
 // ComputeChecksum returns a checksum of what Write would send. It is equal on
 // equal replicas, whatever they have flushed, compacted or reclaimed.
 func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter) (*nodev1.Checksum, error) {
-	return writeChunks(ctx, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
+	// A constant version keeps replicas equal while their topologies differ.
+	return writeChunks(ctx, 1, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
 }
 
-func writeChunks(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send func(*nodev1.SnapshotChunk) error) (*nodev1.Checksum, error) {
+func newFirstChunk(version uint32, state *nodev1.AppliedState) *nodev1.SnapshotChunk {
+	return &nodev1.SnapshotChunk{State: state, Records: binary.AppendUvarint(nil, uint64(version))}
+}
+
+// GetVersion returns the format version in a stream's first chunk, or 0.
+func GetVersion(first *nodev1.SnapshotChunk) uint64 {
+	version, _ := binary.Uvarint(first.GetRecords())
+	return version
+}
+
+func writeChunks(ctx context.Context, version uint32, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter, send SendFunc) (*nodev1.Checksum, error) {
 	result := &nodev1.Checksum{Index: state.Index}
 	sendChunk := newSealer(func(chunk *nodev1.SnapshotChunk) error {
 		result.Checksum = chunk.Checksum
-		if err := waitForBytes(ctx, limiter, chunk.SizeVT()); err != nil {
+		if err := waitForChunk(ctx, limiter, chunk); err != nil {
 			return err
 		}
 		return send(chunk)
 	})
 	state = state.CloneVT()
 	state.ReplicaId = 0
-	err := sendChunk(&nodev1.SnapshotChunk{State: state, Records: binary.AppendUvarint(nil, formatVersion)})
+	err := sendChunk(newFirstChunk(version, state))
 	if err != nil {
 		return nil, err
 	}
 	var records []byte
-	walkErr := view.Walk(state.ShardTimeMs, func(key, record []byte) bool {
+	walkErr := view.Walk(shardtime.FromState(state), func(key, record []byte) bool {
 		result.RecordCount++
 		if records = wire.AppendBytes(wire.AppendBytes(records, key), record); len(records) >= chunkSize {
 			err = sendChunk(&nodev1.SnapshotChunk{Records: records})
-			records = make([]byte, 0, chunkSize+chunkSize/16)
+			records = records[:0]
 		}
 		return err == nil
 	})
@@ -113,7 +134,7 @@ func writeChunks(ctx context.Context, state *nodev1.AppliedState, view *engine.V
 // Read passes each record of a stream to add, after it has verified the
 // record's chunk, and returns the state once the stream is complete. The
 // arguments of add are valid during the call only. limiter may be nil.
-func Read(ctx context.Context, receive func() (*nodev1.SnapshotChunk, error), limiter *rate.Limiter, add func(key, record []byte) error) (*nodev1.AppliedState, error) {
+func Read(ctx context.Context, receive ReceiveFunc, limiter *rate.Limiter, add func(key, record []byte) error) (*nodev1.AppliedState, error) {
 	digest := xxhash.New()
 	var state *nodev1.AppliedState
 	for index := 0; ; index++ {
@@ -137,7 +158,7 @@ func Read(ctx context.Context, receive func() (*nodev1.SnapshotChunk, error), li
 		if checksum != chunk.Checksum {
 			return nil, fmt.Errorf("%w: chunk %d has checksum %016x, expected %016x", ErrDamaged, index, checksum, chunk.Checksum)
 		}
-		if err := waitForBytes(ctx, limiter, chunk.SizeVT()); err != nil {
+		if err := waitForChunk(ctx, limiter, chunk); err != nil {
 			return nil, err
 		}
 		if index > 0 {
@@ -151,8 +172,24 @@ func Read(ctx context.Context, receive func() (*nodev1.SnapshotChunk, error), li
 	}
 }
 
+// ObserveState passes a snapshot's state to visitState when Read requests
+// the second chunk, by which time it has verified the first.
+func ObserveState(receive ReceiveFunc, visitState func(*nodev1.AppliedState) error) ReceiveFunc {
+	var state *nodev1.AppliedState
+	return func() (*nodev1.SnapshotChunk, error) {
+		if state != nil {
+			if err := visitState(state); err != nil {
+				return nil, err
+			}
+		}
+		chunk, err := receive()
+		state = chunk.GetState()
+		return chunk, err
+	}
+}
+
 func checkHeader(chunk *nodev1.SnapshotChunk) error {
-	version, _ := binary.Uvarint(chunk.GetRecords())
+	version := GetVersion(chunk)
 	if chunk.GetState() == nil || version == 0 {
 		return fmt.Errorf("%w: the first chunk lacks the state or the format version", ErrDamaged)
 	}

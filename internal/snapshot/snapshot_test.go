@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/engine"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/memtable"
-	"github.com/dorellpay/onelog/internal/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -66,8 +66,8 @@ func openView(t testing.TB, tables *engine.Engine, memtables ...*memtable.Table)
 }
 
 func writeStream(t *testing.T, limiter *rate.Limiter) (chunks chunkList) {
-	require.NoError(t, Write(t.Context(), makeState(1), openView(t, openEngine(t), makeTable()), limiter, func(chunk *nodev1.SnapshotChunk) error {
-		chunks = append(chunks, chunk)
+	require.NoError(t, Write(t.Context(), 1, makeState(1), openView(t, openEngine(t), makeTable()), limiter, func(chunk *nodev1.SnapshotChunk) error {
+		chunks = append(chunks, chunk.CloneVT())
 		return nil
 	}))
 	return chunks
@@ -132,7 +132,7 @@ func TestRead_RefusesDamagedStream(t *testing.T) {
 		_, err := readStream(damage(chunks), nil, discardRecord)
 		require.ErrorIs(t, err, ErrDamaged, name)
 	}
-	original[0].Records[0]++
+	original[0].Records[0] = byte(formatVersion) + 1
 	_, err := readStream(original, nil, discardRecord)
 	require.ErrorIs(t, err, disk.ErrNewerFormat)
 }
@@ -153,7 +153,7 @@ func TestSnapshot_LimitsBytesPerSecondOnBothSides(t *testing.T) {
 
 func TestWrite_StopsAtFirstSendError(t *testing.T) {
 	expected, sendCount := errors.New("connection reset"), 0
-	err := Write(t.Context(), makeState(1), openView(t, openEngine(t), makeTable()), nil, func(*nodev1.SnapshotChunk) error {
+	err := Write(t.Context(), 1, makeState(1), openView(t, openEngine(t), makeTable()), nil, func(*nodev1.SnapshotChunk) error {
 		if sendCount++; sendCount == 3 {
 			return expected
 		}
@@ -165,9 +165,9 @@ func TestWrite_StopsAtFirstSendError(t *testing.T) {
 
 // FuzzRead gives the chunks valid checksums, so that the input reaches the decoders.
 func FuzzRead(f *testing.F) {
-	f.Add([]byte{formatVersion}, wire.AppendBytes(wire.AppendBytes(nil, []byte("key")), []byte("record")))
-	f.Add([]byte{formatVersion}, []byte{0xFF, 0xFF, 0xFF, 0xFF, 0x7F})
-	f.Add([]byte{formatVersion + 1}, []byte{})
+	f.Add([]byte{byte(formatVersion)}, wire.AppendBytes(wire.AppendBytes(nil, []byte("key")), []byte("record")))
+	f.Add([]byte{byte(formatVersion)}, []byte{0xFF, 0xFF, 0xFF, 0xFF, 0x7F})
+	f.Add([]byte{byte(formatVersion) + 1}, []byte{})
 	f.Fuzz(func(t *testing.T, header, records []byte) {
 		chunks, digest := chunkList{{State: makeState(0), Records: header}, {Records: records, Last: true}}, xxhash.New()
 		for _, chunk := range chunks {
@@ -197,10 +197,10 @@ func BenchmarkTransfer(b *testing.B) {
 	var chunks chunkList
 	var streamSize int64
 	b.Run("write", func(b *testing.B) {
-		for view := openView(b, tables); b.Loop(); b.SetBytes(streamSize) {
+		for ; b.Loop(); b.SetBytes(streamSize) {
 			chunks, streamSize = nil, 0
-			require.NoError(b, Write(b.Context(), makeState(1), view, nil, func(chunk *nodev1.SnapshotChunk) error {
-				chunks, streamSize = append(chunks, chunk), streamSize+int64(len(chunk.Records))
+			require.NoError(b, Write(b.Context(), 1, makeState(1), openView(b, tables), nil, func(chunk *nodev1.SnapshotChunk) error {
+				chunks, streamSize = append(chunks, chunk.CloneVT()), streamSize+int64(len(chunk.Records))
 				return nil
 			}))
 		}

@@ -1,53 +1,75 @@
 package transport
 
-import "slices"
+import "github.com/dorellpay/onelog/internal/clock"
 
-// maxClockDeviationMs is more than network delay can take from a sample of a
-// peer's clock. A larger difference means that a clock is or was wrong.
-const maxClockDeviationMs = 10_000
-
-// SelectMedian sorts the known offsets of clockCount clocks and returns their
-// lower median. If they disagree, isDecided needs a majority of all the clocks
-// to agree with the median: a wrong minority can be most of the known ones.
-func SelectMedian(offsets []int64, clockCount int) (median int64, isDecided bool) {
-	slices.Sort(offsets)
-	median = offsets[(len(offsets)-1)/2]
-	agreeingCount := 0
-	for _, offset := range offsets {
-		if max(offset-median, median-offset) <= maxClockDeviationMs {
-			agreeingCount++
-		}
-	}
-	return median, agreeingCount == len(offsets) || 2*agreeingCount > clockCount
+// peerClock estimates a peer's clock minus Transport.GetElapsedMilli. Delay only
+// lowers a sample, so the estimate is the highest recent one.
+type peerClock struct {
+	// bootID is the peer's boot that sent the samples.
+	bootID               uint64
+	isKnown, isSteady    bool
+	offset, windowOffset int64
+	hasWindowSample      bool
 }
 
-// GetMedianClockOffset is SelectMedian of the local clock and of all peers'
-// known clocks, relative to GetElapsedMilli.
-func (t *Transport) GetMedianClockOffset() (median int64, isDecided bool) {
-	offsets := []int64{t.config.Clock.GetUnixMilli() - t.GetElapsedMilli()}
-	peers := t.ListPeers()
-	for _, peer := range peers {
-		if offset, known := peer.GetClockOffset(); known {
-			offsets = append(offsets, offset)
-		}
+func (c *peerClock) addSample(bootID uint64, isSteady bool, offset int64) {
+	// A clock that was set back counts at once, not after the window.
+	if !c.isKnown || bootID != c.bootID || isSteady != c.isSteady || offset > c.offset || !clock.IsAgreement(offset, c.offset) {
+		*c = peerClock{bootID: bootID, isKnown: true, isSteady: isSteady, offset: offset}
 	}
-	return SelectMedian(offsets, len(peers)+1)
+	if !c.hasWindowSample || offset > c.windowOffset {
+		c.windowOffset, c.hasWindowSample = offset, true
+	}
 }
 
-// correctClocksOfDownPeers replaces the wrong last sample of a peer that is down
-// with the median. Such a sample is never refreshed, so it would later form a
-// majority with another node's wrong clock.
-func (t *Transport) correctClocksOfDownPeers() {
-	median, isDecided := t.GetMedianClockOffset()
-	if !isDecided {
-		return
+// rotateWindow lets the estimate follow a clock that moved back.
+func (c *peerClock) rotateWindow() {
+	if c.hasWindowSample {
+		c.offset, c.hasWindowSample = c.windowOffset, false
 	}
+}
+
+// GetClusterClock returns the estimate of cluster time, relative to GetElapsedMilli.
+func (t *Transport) GetClusterClock() *clock.Cluster { return t.clusterClock }
+
+// GetWallOffset returns the local wall clock minus GetElapsedMilli.
+func (t *Transport) GetWallOffset() int64 { return t.config.Clock.GetUnixMilli() - t.GetElapsedMilli() }
+
+// readFrameTime returns the time for a frame's header, and the flag that describes it.
+func (t *Transport) readFrameTime() (int64, Flags) {
+	if offset, isStarted := t.clusterClock.GetSteadyOffset(); isStarted {
+		return t.GetElapsedMilli() + offset, flagSteadyTime
+	}
+	return t.config.Clock.GetUnixMilli(), 0
+}
+
+func (t *Transport) updateClusterClock(tick int64) {
+	samples := clock.Samples{Wall: t.GetWallOffset(), NodeCount: 1, IsComplete: t.HasAttemptedAll()}
+	_, isStarted := t.clusterClock.GetSteadyOffset()
 	for _, peer := range t.ListPeers() {
 		peer.mutex.Lock()
-		if offset, known := peer.GetClockOffset(); known && peer.connection.Load() == nil && max(offset-median, median-offset) > maxClockDeviationMs {
-			peer.clockOffset.Store(median)
-			peer.windowOffset = unknownOffset
+		if tick%(2*responseTicks) == 0 {
+			peer.clock.rotateWindow()
 		}
+		isConnected := peer.connection.Load() != nil
+		if isStarted && !isConnected {
+			// The peer may step its clock meanwhile. Before the start its last sample
+			// counts, because clock.Cluster.AllowWallClocks relies on it.
+			peer.clock = peerClock{}
+		}
+		estimate := peer.clock
 		peer.mutex.Unlock()
+		if isConnected || estimate.isKnown || peer.isRequired() {
+			samples.NodeCount++
+		}
+		switch {
+		case !estimate.isKnown:
+			samples.IsComplete = samples.IsComplete && !isConnected
+		case estimate.isSteady:
+			samples.PeerSteady = append(samples.PeerSteady, estimate.offset)
+		default:
+			samples.PeerWall = append(samples.PeerWall, estimate.offset)
+		}
 	}
+	t.clusterClock.UpdateOffsets(samples)
 }

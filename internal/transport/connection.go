@@ -1,95 +1,94 @@
 package transport
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/wakeup"
-)
-
-const (
-	handshakeTimeout = time.Second
-	readBufferSize   = 64 << 10
-	// A send buffer above maxRetainedBuffer is released after retentionTicks without
-	// a frame that fills an eighth of it.
-	maxRetainedBuffer = 1 << 20
-	retentionTicks    = 10
+	"github.com/dorellpay/onelog/internal/eventloop"
 )
 
 // connection carries frames in both directions between two nodes.
 type connection struct {
 	peer   *Peer
-	socket net.Conn
+	socket *eventloop.Socket
 	remote hello
 	// preferred is true if the node with the lower ID dialed. When both nodes
 	// dial at once, both keep that connection.
 	preferred bool
 
-	// received is set by every read, so a large frame does not look like silence.
-	received    atomic.Bool
-	silentTicks atomic.Int32
-	flags       atomic.Uint32
-
-	mutex sync.Mutex
-	// queue is the next frame: room for the header, then messages.
-	queue []byte
-	wake  chan struct{}
-
-	closeOnce sync.Once
-	closed    chan struct{}
+	// The times are results of Transport.getElapsedTime. Peer.mutex guards frameTime,
+	// which is that of the latest frame. The other two belong to the ticker.
+	frameTime, silentSince, checkTime time.Duration
+	// isSilent is set from half of silenceTimeout on.
+	isSilent atomic.Bool
+	flags    atomic.Uint32
+	// hasReceivedFrame belongs to the loop.
+	hasReceivedFrame bool
+	// closed receives the reason why the socket has ended.
+	closed chan error
 }
 
 // runConnection serves a socket until it fails. peer is nil if the other node dialed.
 func (t *Transport) runConnection(socket net.Conn, peer *Peer) error {
-	c := &connection{
-		peer: peer, socket: socket, queue: make([]byte, frameHeaderSize),
-		wake: make(chan struct{}, 1), closed: make(chan struct{}),
+	c := &connection{peer: peer, closed: make(chan error, 1)}
+	stopInterrupting := context.AfterFunc(t.ctx, func() { _ = socket.Close() })
+	err := t.exchangeHellos(c, socket)
+	if !stopInterrupting() {
+		return t.ctx.Err()
 	}
-	// Closing a TLS socket can block, so it has its own goroutine.
-	t.group.Go(func() {
-		select {
-		case <-c.closed:
-		case <-t.ctx.Done():
-		}
+	if err == nil {
+		c.socket, err = t.config.Loops[int(c.peer.nodeID)%len(t.config.Loops)].Attach(socket)
+	}
+	if err != nil {
 		_ = socket.Close()
-	})
-	defer c.close()
-	if err := t.exchangeHellos(c); err != nil {
 		return err
 	}
+	defer c.close()
 	if !c.peer.attachConnection(c) {
 		return nil
 	}
 	defer c.peer.detachConnection(c)
-	c.requestFrame()
-	t.group.Go(c.writeFrames)
-	return c.readFrames()
+	c.sendHeartbeat()
+	c.socket.Start(c)
+	return <-c.closed
 }
 
-// exchangeHellos fails if this node's disk is older than a state that the peer saw.
-func (t *Transport) exchangeHellos(c *connection) (err error) {
-	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+// exchangeHellos fails if the other process is not at the peer's registered
+// address, or if this node's disk is older than a state that the peer saw.
+func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
+	if err := socket.SetDeadline(time.Now().Add(ResponseTimeout)); err != nil {
 		return err
 	}
 	dialed := c.peer != nil
 	if dialed {
-		if err := writeHello(c.socket, c.peer.buildHello()); err != nil {
+		if err := writeHello(socket, c.peer.buildHello()); err != nil {
 			return err
 		}
 	}
-	if c.remote, err = readHello(c.socket); err != nil {
+	if c.remote, err = readHello(socket); err != nil {
 		return err
 	}
 	remote, nodeID := c.remote, uint64(t.config.NodeID)
+	if !dialed && remote.clusterID == t.config.ClusterID && remote.storeID == 0 {
+		return cmp.Or(writeHello(socket, t.buildProbeAnswer(remote)), errProbed)
+	}
+	if t.isBlocked.Load() {
+		return errBlocked
+	}
 	if remote.clusterID != t.config.ClusterID || remote.toNodeID != nodeID || (dialed && remote.fromNodeID != uint64(c.peer.nodeID)) {
 		return fmt.Errorf("%w: node %d of cluster %016x expects node %d, but this is node %d of cluster %016x",
 			errIncompatible, remote.fromNodeID, remote.clusterID, remote.toNodeID, nodeID, t.config.ClusterID)
+	}
+	if dialed {
+		c.peer.registeredBootID.Store(remote.position.BootID)
+	} else if err := t.GetPeer(uint32(remote.fromNodeID)).checkCaller(remote); err != nil {
+		return err
 	}
 	if remote.seen.storeID == t.config.StoreID && !t.config.Log.ContainsPosition(remote.seen.position) {
 		err := fmt.Errorf("old disk: node %d saw log position %+v, which this log does not contain", remote.fromNodeID, remote.seen.position)
@@ -98,90 +97,63 @@ func (t *Transport) exchangeHellos(c *connection) (err error) {
 	}
 	if !dialed {
 		c.peer = t.GetPeer(uint32(remote.fromNodeID))
-		if err := writeHello(c.socket, c.peer.buildHello()); err != nil {
+		if err := writeHello(socket, c.peer.buildHello()); err != nil {
 			return err
 		}
 	}
 	c.preferred = dialed == (nodeID < remote.fromNodeID)
-	return c.socket.SetDeadline(time.Time{})
+	return socket.SetDeadline(time.Time{})
 }
 
-func (c *connection) close() { c.closeOnce.Do(func() { close(c.closed) }) }
+func (c *connection) close() { c.socket.Close() }
 
-// Read implements io.Reader for readFrames.
-func (c *connection) Read(buffer []byte) (int, error) {
-	count, err := c.socket.Read(buffer)
-	c.received.Store(true)
-	return count, err
-}
-
-func (c *connection) readFrames() error {
-	reader := bufio.NewReaderSize(c, readBufferSize)
-	var scratch [frameHeaderSize]byte
+// HandleInput implements eventloop.Handler.
+func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 	for {
-		header, messages, err := readFrame(reader, &scratch)
-		if err != nil {
-			return err
+		header, messages, size, err := decodeFrame(input[consumedSize:])
+		if size == 0 {
+			return consumedSize, err
 		}
+		consumedSize += size
 		c.flags.Store(uint32(header.flags))
 		if !c.peer.recordFrame(c, header) {
-			return errors.New("connection was replaced")
+			return consumedSize, errors.New("connection was replaced")
+		}
+		if !c.hasReceivedFrame {
+			c.hasReceivedFrame = true
+			// Every log submission that the peer's messages cause then includes its boot.
+			c.peer.transport.persistSightings()
 		}
 		if len(messages) > 0 {
-			c.peer.transport.config.OnMessages(c.peer, messages)
+			c.peer.transport.config.OnMessages(c.peer, bytes.Clone(messages))
 		}
 	}
 }
 
-// enqueueMessages drops the messages if the queue is full. Raft sends them again.
-func (c *connection) enqueueMessages(messages []byte) {
-	c.mutex.Lock()
-	if len(c.queue)+len(messages) <= maxQueueBytes {
-		if len(messages) > cap(c.queue)-len(c.queue) {
-			// append would grow a large buffer by only a quarter each time.
-			c.queue = slices.Grow(c.queue, len(c.queue)+len(messages))
-		}
-		c.queue = append(c.queue, messages...)
+// HandleNotification implements eventloop.Handler.
+func (c *connection) HandleNotification() {}
+
+// HandleClose implements eventloop.Handler.
+func (c *connection) HandleClose(cause error) { c.closed <- cause }
+
+// sendFrame fills the header of a frame and sends it. It drops the frame if the peer
+// has not read earlier ones. Raft sends its messages again.
+func (c *connection) sendFrame(frame []byte) {
+	if c.socket.GetUnsentSize()+len(frame) > maxQueueBytes {
+		return
 	}
-	c.mutex.Unlock()
-	c.requestFrame()
-}
-
-// requestFrame makes the writer send a frame, which is a heartbeat if it has no messages.
-func (c *connection) requestFrame() {
-	wakeup.Signal(c.wake)
-}
-
-func (c *connection) writeFrames() {
-	defer c.close()
 	t := c.peer.transport
-	frame, usedAt := make([]byte, frameHeaderSize), int64(0)
-	for {
-		select {
-		case <-c.wake:
-		case <-c.closed:
-			return
-		}
-		c.mutex.Lock()
-		frame, c.queue = c.queue, frame[:frameHeaderSize]
-		c.mutex.Unlock()
-
-		flags := Flags(t.flags.Load())
-		if c.peer.isRequired() {
-			flags |= flagRequired
-		}
-		// The position is read after the messages were queued, so it covers all
-		// that they acknowledge.
-		sealFrame(frame, frameHeader{flags: flags, wallTime: t.config.Clock.GetUnixMilli(), logOffset: t.config.Log.GetPosition().Offset})
-		if _, err := c.socket.Write(frame); err != nil {
-			return
-		}
-		t.sentFrameCount.Add(1)
-		t.sentByteCount.Add(uint64(len(frame)))
-		if 8*len(frame) > cap(frame) {
-			usedAt = t.tickCount.Load()
-		} else if cap(frame) > maxRetainedBuffer && t.tickCount.Load()-usedAt > retentionTicks {
-			frame = make([]byte, frameHeaderSize)
-		}
+	frameTime, flags := t.readFrameTime()
+	flags |= Flags(t.flags.Load())
+	if c.peer.isRequired() {
+		flags |= flagRequired
 	}
+	// The position is read after the messages were encoded, so it covers all
+	// that they acknowledge.
+	sealFrame(frame, frameHeader{flags: flags, time: frameTime, logOffset: t.config.Log.GetPosition().Offset})
+	c.socket.Write(frame)
+	t.sentFrameCount.Add(1)
+	t.sentByteCount.Add(uint64(len(frame)))
 }
+
+func (c *connection) sendHeartbeat() { c.sendFrame(make([]byte, FrameHeaderSize)) }

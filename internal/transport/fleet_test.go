@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,12 +15,15 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
-	"github.com/dorellpay/onelog/internal/logstore"
-	"github.com/dorellpay/onelog/internal/sim/simnet"
+	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const fleetNodeCount, fleetShardCount, fleetZoneCount = 450, 15_000, 5
+
+const maxFleetLatency = 2 * time.Millisecond
 
 // idleLog is a log that never grows.
 type idleLog struct{}
@@ -37,18 +41,31 @@ type fleet struct {
 	transports map[uint32]*Transport
 	processes  map[uint32]*simnet.Process
 	pairs      map[nodePair]bool
+	// No ticker runs before stallEndTime, in Unix nanoseconds.
+	stallEndTime atomic.Int64
 
 	mutex     sync.Mutex
 	lossTimes map[nodePair]time.Time
 }
 
-func startFleet(ctx context.Context, t *testing.T) *fleet {
-	f := &fleet{
+func newFleet() *fleet {
+	return &fleet{
 		transports: map[uint32]*Transport{}, processes: map[uint32]*simnet.Process{},
 		pairs: map[nodePair]bool{}, lossTimes: map[nodePair]time.Time{},
 	}
-	fabric := simnet.New(1)
-	fabric.SetLatency(200*time.Microsecond, 2*time.Millisecond)
+}
+
+func (f *fleet) stopNodes(cancel context.CancelFunc) {
+	cancel()
+	f.group.Wait()
+	for _, transport := range f.transports {
+		transport.Wait()
+	}
+}
+
+func startFleet(ctx context.Context, t *testing.T) *fleet {
+	f, fabric := newFleet(), simnet.New(1)
+	fabric.SetLatency(200*time.Microsecond, maxFleetLatency)
 	var nodes []*nodev1.NodeDescriptor
 	for id := uint32(1); id <= fleetNodeCount; id++ {
 		nodes = append(nodes, &nodev1.NodeDescriptor{Id: id, Zone: fmt.Sprint(id % fleetZoneCount), State: nodev1.NodeDescriptor_STATE_ACTIVE})
@@ -73,10 +90,16 @@ func startFleet(ctx context.Context, t *testing.T) *fleet {
 }
 
 func (f *fleet) startNode(ctx context.Context, t *testing.T, id uint32, process *simnet.Process) {
+	loop := eventloop.New()
+	context.AfterFunc(ctx, loop.Start())
 	transport, err := New(ctx, Config{
+		Loops:   []*eventloop.Loop{loop},
 		Network: process, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Log: idleLog{}, ClusterID: 1, StoreID: uint64(id), NodeID: id,
 		ResolveAddress: func(nodeID uint32) string { return fmt.Sprint("host", nodeID, ":7403") },
-		OnTick:         func() Flags { return FlagReady },
+		OnTick: func() Flags {
+			time.Sleep(time.Until(time.Unix(0, f.stallEndTime.Load())))
+			return FlagReady
+		},
 		OnPeerChange: func(peer *Peer, up bool) {
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
@@ -117,13 +140,7 @@ func TestLiveness_KeepsUpWithTenfoldFleet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		f := startFleet(ctx, t)
-		defer func() {
-			cancel()
-			f.group.Wait()
-			for _, transport := range f.transports {
-				transport.Wait()
-			}
-		}()
+		defer f.stopNodes(cancel)
 		time.Sleep(time.Second + TickInterval/2)
 		for pair := range f.pairs {
 			require.EqualValues(t, pair.peerID, f.transports[pair.observerID].GetPeer(pair.peerID).GetLiveStoreID(), "%+v", pair)
@@ -152,7 +169,7 @@ func TestLiveness_KeepsUpWithTenfoldFleet(t *testing.T) {
 				detectionTime = max(detectionTime, lossTime.Sub(failureTime))
 			}
 		}
-		require.LessOrEqual(t, detectionTime, (timeoutTicks+1)*TickInterval)
+		require.LessOrEqual(t, detectionTime, silenceTimeout+maxFleetLatency)
 		t.Logf("per node: %.2f peers, %.1f frames/s, %.0f bytes/s; a lost zone is detected after %v", float64(len(f.pairs))/fleetNodeCount,
 			float64(frameCount-firstFrameCount)/fleetNodeCount, float64(byteCount-firstByteCount)/fleetNodeCount, detectionTime)
 	})

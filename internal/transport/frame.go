@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -18,9 +18,9 @@ const (
 	helloFieldCount = 11
 	helloSize       = 8 * (2 + helloFieldCount)
 
-	// A frame is a body length (4 bytes), a CRC32C of the rest (4), flags (1),
-	// wall time (8), the durable log offset (8), and messages.
-	frameHeaderSize = 25
+	// FrameHeaderSize precedes the messages. A frame is a body length (4 bytes), a CRC32C of the rest (4), flags (1),
+	// time (8), the durable log offset (8), and messages.
+	FrameHeaderSize = 25
 	// maxQueueBytes bounds the messages that wait for one connection.
 	maxQueueBytes = 48 << 20
 )
@@ -41,7 +41,15 @@ const (
 	FlagReady
 	// flagRequired means that the sender needs the connection.
 	flagRequired
+	// flagSteadyTime means that the frame has the sender's steady clock, not its wall clock.
+	flagSteadyTime
 )
+
+// FlagHasLaggingFollower means that the node leads a shard with a live member that needs old entries.
+const FlagHasLaggingFollower Flags = 1 << 4
+
+// FlagCompares means that the sender's release answers probes and wire.KindCompare.
+const FlagCompares Flags = 1 << 7
 
 // hello is the first message in each direction of a connection.
 type hello struct {
@@ -103,39 +111,39 @@ func ReadSenderID(reader io.Reader) (uint32, error) {
 
 type frameHeader struct {
 	flags     Flags
-	wallTime  int64
+	time      int64
 	logOffset uint64
 }
 
-// sealFrame fills the first frameHeaderSize bytes of frame.
+// sealFrame fills the first FrameHeaderSize bytes of frame.
 func sealFrame(frame []byte, header frameHeader) {
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-FrameHeaderSize))
 	frame[8] = byte(header.flags)
-	binary.LittleEndian.PutUint64(frame[9:], uint64(header.wallTime))
+	binary.LittleEndian.PutUint64(frame[9:], uint64(header.time))
 	binary.LittleEndian.PutUint64(frame[17:], header.logOffset)
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[8:], castagnoli))
 }
 
-// readFrame returns the messages in a new buffer. scratch receives the header.
-func readFrame(reader io.Reader, scratch *[frameHeaderSize]byte) (frameHeader, []byte, error) {
-	if _, err := io.ReadFull(reader, scratch[:]); err != nil {
-		return frameHeader{}, nil, err
+// decodeFrame decodes the frame at the start of input, which messages alias. size is 0
+// if the frame is incomplete or invalid.
+func decodeFrame(input []byte) (header frameHeader, messages []byte, size int, err error) {
+	if len(input) < FrameHeaderSize {
+		return frameHeader{}, nil, 0, nil
 	}
-	size := binary.LittleEndian.Uint32(scratch[:])
-	if size > maxQueueBytes {
-		return frameHeader{}, nil, fmt.Errorf("%w: frame of %d bytes, the limit is %d", errIncompatible, size, maxQueueBytes)
+	bodySize := binary.LittleEndian.Uint32(input)
+	if bodySize > maxQueueBytes {
+		return frameHeader{}, nil, 0, fmt.Errorf("%w: frame of %d bytes, the limit is %d", errIncompatible, bodySize, maxQueueBytes)
 	}
-	body := make([]byte, size)
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return frameHeader{}, nil, err
+	if size = FrameHeaderSize + int(bodySize); len(input) < size {
+		return frameHeader{}, nil, 0, nil
 	}
-	checksum := crc32.Update(crc32.Checksum(scratch[8:], castagnoli), castagnoli, body)
-	if expected := binary.LittleEndian.Uint32(scratch[4:]); checksum != expected {
-		return frameHeader{}, nil, fmt.Errorf("%w: frame checksum %08x, expected %08x", errIncompatible, checksum, expected)
+	checksum := crc32.Checksum(input[8:size], castagnoli)
+	if expected := binary.LittleEndian.Uint32(input[4:]); checksum != expected {
+		return frameHeader{}, nil, 0, fmt.Errorf("%w: frame checksum %08x, expected %08x", errIncompatible, checksum, expected)
 	}
 	return frameHeader{
-		flags:     Flags(scratch[8]),
-		wallTime:  int64(binary.LittleEndian.Uint64(scratch[9:])),
-		logOffset: binary.LittleEndian.Uint64(scratch[17:]),
-	}, body, nil
+		flags:     Flags(input[8]),
+		time:      int64(binary.LittleEndian.Uint64(input[9:])),
+		logOffset: binary.LittleEndian.Uint64(input[17:]),
+	}, input[FrameHeaderSize:size], size, nil
 }

@@ -9,24 +9,26 @@ import (
 )
 
 func buildFrame(messages string) []byte {
-	frame := append(make([]byte, frameHeaderSize), messages...)
-	sealFrame(frame, frameHeader{flags: FlagReady, wallTime: 5, logOffset: 6})
+	frame := append(make([]byte, FrameHeaderSize), messages...)
+	sealFrame(frame, frameHeader{flags: FlagReady, time: 5, logOffset: 6})
 	return frame
 }
 
-func TestReadFrame_RefusesEveryBitFlip(t *testing.T) {
+func TestDecodeFrame_RefusesEveryBitFlip(t *testing.T) {
+	input := make([]byte, FrameHeaderSize+maxQueueBytes)
 	for bit := range 8 * len(buildFrame("messages")) {
-		frame := buildFrame("messages")
+		frame := input[:copy(input, buildFrame("messages"))]
 		frame[bit/8] ^= 1 << (bit % 8)
-		_, _, err := readFrame(bytes.NewReader(frame), new([frameHeaderSize]byte))
+		// A longer length is detected once that many bytes have arrived.
+		_, _, _, err := decodeFrame(input)
 		require.Error(t, err, "bit %d", bit)
 	}
 }
 
-func TestReadFrame_RefusesOversizedFrameBeforeItsBody(t *testing.T) {
+func TestDecodeFrame_RefusesOversizedFrameBeforeItsBody(t *testing.T) {
 	frame := buildFrame("")
 	binary.LittleEndian.PutUint32(frame, maxQueueBytes+1)
-	_, _, err := readFrame(bytes.NewReader(frame), new([frameHeaderSize]byte))
+	_, _, _, err := decodeFrame(frame)
 	require.ErrorContains(t, err, "frame of 50331649 bytes, the limit is 50331648")
 }
 
@@ -38,12 +40,11 @@ func TestReadHello_RefusesNewerVersion(t *testing.T) {
 	require.ErrorContains(t, err, "peer protocol version 2, this release supports 1")
 }
 
-func FuzzReadFrame(f *testing.F) {
+func FuzzDecodeFrame(f *testing.F) {
 	f.Add(buildFrame("messages"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		header, messages, err := readFrame(bytes.NewReader(data), new([frameHeaderSize]byte))
-		if err == nil {
-			frame := append(make([]byte, frameHeaderSize), messages...)
+		if header, messages, size, _ := decodeFrame(data); size > 0 {
+			frame := append(make([]byte, FrameHeaderSize), messages...)
 			sealFrame(frame, header)
 			require.Equal(t, data[:len(frame)], frame)
 		}

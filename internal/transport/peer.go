@@ -5,9 +5,8 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 )
-
-const unknownOffset = math.MinInt64
 
 // Peer is another node. All methods are concurrent and do not block.
 type Peer struct {
@@ -16,29 +15,27 @@ type Peer struct {
 
 	// connection is nil while the peer is down.
 	connection atomic.Pointer[connection]
-	// verified is set by the first handshake, which compares log positions.
-	verified atomic.Bool
+	// registeredBootID is that of the process that last answered at the peer's address.
+	registeredBootID atomic.Uint64
 	// attempted is set once a dial has ended in a handshake or an error.
 	attempted     atomic.Bool
 	dialing       atomic.Bool
 	requiredUntil atomic.Int64
-	// clockOffset is the peer's wall clock minus Transport.GetElapsedMilli.
-	// Delay only lowers a sample, so it is the highest recent one.
-	clockOffset atomic.Int64
 
 	// mutex guards the fields below, and orders the OnPeerChange calls.
-	mutex        sync.Mutex
-	seen         sighting
-	windowOffset int64
+	mutex sync.Mutex
+	seen  sighting
+	clock peerClock
 }
 
 // GetNodeID returns the peer's node ID.
 func (p *Peer) GetNodeID() uint32 { return p.nodeID }
 
-// SendMessages copies encoded messages into the next frame. Delivery is not guaranteed.
-func (p *Peer) SendMessages(messages []byte) {
+// SendFrame sends the messages that follow the first FrameHeaderSize bytes of frame,
+// which it overwrites. It does not keep frame. Delivery is not guaranteed.
+func (p *Peer) SendFrame(frame []byte) {
 	if c := p.connection.Load(); c != nil {
-		c.enqueueMessages(messages)
+		c.sendFrame(frame)
 	}
 }
 
@@ -64,12 +61,12 @@ func (p *Peer) GetLiveStoreID() uint64 {
 // IsSuspect reports whether the peer is down, or has been silent for half the timeout.
 func (p *Peer) IsSuspect() bool {
 	c := p.connection.Load()
-	return c == nil || (c.silentTicks.Load() >= timeoutTicks/2 && !c.received.Load())
+	return c == nil || (c.isSilent.Load() && !c.socket.HasActivity())
 }
 
-// IsVerified reports whether the peer has found no evidence of an old disk
-// since this node started.
-func (p *Peer) IsVerified() bool { return p.verified.Load() }
+// IsVerified reports whether the peer is connected. Each handshake compares log
+// positions, so the peer then has no evidence of an old disk.
+func (p *Peer) IsVerified() bool { return p.connection.Load() != nil }
 
 // GetFlags returns the flags of the latest frame, or FlagUnfit while the peer is down.
 func (p *Peer) GetFlags() Flags {
@@ -77,13 +74,6 @@ func (p *Peer) GetFlags() Flags {
 		return Flags(c.flags.Load())
 	}
 	return FlagUnfit
-}
-
-// GetClockOffset returns the peer's wall clock minus Transport.GetElapsedMilli.
-// The last estimate stays valid while the peer is down.
-func (p *Peer) GetClockOffset() (offset int64, known bool) {
-	offset = p.clockOffset.Load()
-	return offset, offset != unknownOffset
 }
 
 func (p *Peer) buildHello() hello {
@@ -110,9 +100,11 @@ func (p *Peer) attachConnection(c *connection) bool {
 			p.transport.config.OnPeerChange(p, false)
 		}
 	}
-	c.flags.Store(uint32(flagRequired))
+	// Until its first frame a peer counts as a current release. An older one ignores unknown messages.
+	c.flags.Store(uint32(flagRequired | FlagCompares))
+	c.frameTime = p.transport.getElapsedTime()
+	c.silentSince = c.frameTime
 	p.connection.Store(c)
-	p.verified.Store(true)
 	p.attempted.Store(true)
 	p.transport.config.OnPeerChange(p, true)
 	return true
@@ -132,7 +124,7 @@ func (p *Peer) detachConnection(c *connection) {
 // A position is taken from frames and not from the hello: a node with an old
 // disk sends no frame, and so cannot overwrite the evidence against it.
 func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
-	offset := header.wallTime - p.transport.GetElapsedMilli()
+	now := p.transport.getElapsedTime()
 	seen := sighting{storeID: c.remote.storeID, position: c.remote.position}
 	seen.position.Offset = header.logOffset
 
@@ -144,49 +136,52 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
 	if seen.position.BootID != p.seen.position.BootID || seen.position.Offset > p.seen.position.Offset {
 		p.seen = seen
 	}
-	p.windowOffset = max(p.windowOffset, offset)
-	// A clock that was set back counts at once, not after the window.
-	if estimate := p.clockOffset.Load(); offset > estimate || estimate-offset > maxClockDeviationMs {
-		p.clockOffset.Store(offset)
-		p.windowOffset = offset
-	}
+	p.clock.addSample(seen.position.BootID, header.flags&flagSteadyTime != 0, header.time-now.Milliseconds())
+	c.frameTime = now
 	return true
 }
 
-// rotateClockWindow lets the clock estimate follow a clock that moved back.
-func (p *Peer) rotateClockWindow() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.windowOffset != unknownOffset {
-		p.clockOffset.Store(p.windowOffset)
-		p.windowOffset = unknownOffset
-	}
-}
-
-// checkLiveness sends a heartbeat, and closes a silent or unused connection.
-// Closing makes a one-way partition visible to both nodes.
-func (p *Peer) checkLiveness() {
+// checkSilence closes a connection that has been silent for silenceTimeout, or else returns the time at
+// which it will have been. Closing makes a one-way partition visible to both nodes. stall is how late
+// this check is. It does not count as silence, because the whole host may have been stalled.
+func (p *Peer) checkSilence(now, stall time.Duration) (deadline time.Duration) {
 	c := p.connection.Load()
 	if c == nil {
-		return
+		return math.MaxInt64
 	}
-	if c.received.Swap(false) {
-		c.silentTicks.Store(0)
-	} else if c.silentTicks.Add(1) >= timeoutTicks {
-		p.transport.config.Logger.Warn("peer is silent", "peer_node_id", p.nodeID, "timeout", timeoutTicks*TickInterval)
+	if c.socket.TakeActivity() {
+		p.mutex.Lock()
+		frameTime := c.frameTime
+		p.mutex.Unlock()
+		// Without a new frame, the bytes are unread or part of a large frame.
+		if c.silentSince = now; frameTime >= c.checkTime {
+			c.silentSince = frameTime
+		}
+	}
+	c.silentSince, c.checkTime = min(c.silentSince+stall, now), now
+	c.isSilent.Store(now-c.silentSince >= silenceTimeout/2)
+	if now-c.silentSince < silenceTimeout {
+		return c.silentSince + silenceTimeout
+	}
+	p.detachConnection(c)
+	p.transport.config.Logger.Warn("peer is silent", "peer_node_id", p.nodeID, "timeout", silenceTimeout)
+	return math.MaxInt64
+}
+
+// renewConnection sends a heartbeat, or closes an unused connection, or any of a blocked node.
+func (p *Peer) renewConnection() {
+	switch c := p.connection.Load(); {
+	case c == nil:
+	case p.transport.isBlocked.Load() || (!p.isRequired() && Flags(c.flags.Load())&flagRequired == 0):
 		p.detachConnection(c)
-		return
+	default:
+		c.sendHeartbeat()
 	}
-	if !p.isRequired() && Flags(c.flags.Load())&flagRequired == 0 {
-		p.detachConnection(c)
-		return
-	}
-	c.requestFrame()
 }
 
 // dialIfRequired starts one connection attempt if the peer is required and down.
 func (p *Peer) dialIfRequired() {
-	if !p.isRequired() || p.connection.Load() != nil || p.dialing.Swap(true) {
+	if !p.isRequired() || p.connection.Load() != nil || p.transport.isDialingForbidden.Load() || p.transport.isBlocked.Load() || p.dialing.Swap(true) {
 		return
 	}
 	t := p.transport
@@ -197,7 +192,7 @@ func (p *Peer) dialIfRequired() {
 		if address == "" {
 			return
 		}
-		ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(t.ctx, ResponseTimeout)
 		socket, err := t.config.Network.Dial(ctx, address)
 		cancel()
 		if err == nil {

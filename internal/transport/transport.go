@@ -24,25 +24,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/internal/clock"
-	"github.com/dorellpay/onelog/internal/disk"
-	"github.com/dorellpay/onelog/internal/logstore"
+	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
-)
-
-const (
-	// TickInterval is the time between heartbeats.
-	TickInterval = 100 * time.Millisecond
-	// RequirementDuration is how long Peer.Require lasts.
-	RequirementDuration = 20 * time.Second
-
-	// Silence is counted in this node's own ticks, so a node that was paused
-	// does not blame its peers.
-	timeoutTicks     = 4
-	redialTicks      = 3
-	persistTicks     = 3
-	clockWindowTicks = 20
 )
 
 // PositionLog is the part of the log store that detects old disks.
@@ -64,7 +51,9 @@ type Config struct {
 
 	// ResolveAddress returns a node's peer address, or "" if the node is unknown.
 	ResolveAddress func(nodeID uint32) string
-	// OnMessages receives the messages of one frame, and owns the buffer.
+	// Loops read the connections. Their owners close them when the context ends.
+	Loops []*eventloop.Loop
+	// OnMessages receives the messages of one frame, on a loop, and owns the buffer.
 	OnMessages func(peer *Peer, messages []byte)
 	// OnPeerChange reports a new connection (up) or the loss of one. A restart
 	// of the peer always reports a loss first.
@@ -76,17 +65,24 @@ type Config struct {
 
 // Transport is a node's set of peer connections.
 type Transport struct {
-	config    Config
-	startTime time.Time
-	ctx       context.Context
-	group     sync.WaitGroup
+	config       Config
+	startTime    time.Time
+	clusterClock *clock.Cluster
+	ctx          context.Context
+	group        sync.WaitGroup
 
 	tickCount                     atomic.Int64
 	flags                         atomic.Uint32
 	sentFrameCount, sentByteCount atomic.Uint64
+	isDialingForbidden            atomic.Bool
 	dialWake                      chan struct{}
 	warnings                      rate.Sometimes
-	persistedSightings            []byte
+	// isBlocked is set while a loop makes no progress. watchedLoops belongs to the ticker.
+	isBlocked    atomic.Bool
+	watchedLoops []watchedLoop
+	// sightingsMutex guards persistedSightings.
+	sightingsMutex     sync.Mutex
+	persistedSightings []byte
 
 	mutex sync.Mutex
 	// peers is ordered by node ID, and replaced rather than modified.
@@ -96,9 +92,13 @@ type Transport struct {
 // New returns a transport that dials nothing until Start, and ends with ctx.
 func New(ctx context.Context, config Config) (*Transport, error) {
 	t := &Transport{
-		ctx: ctx, config: config, startTime: time.Now(), dialWake: make(chan struct{}, 1),
-		warnings: rate.Sometimes{Interval: 10 * time.Second}, persistedSightings: config.Log.GetNodeState(),
+		ctx: ctx, config: config, startTime: time.Now(), clusterClock: clock.NewCluster(), dialWake: make(chan struct{}, 1),
+		warnings: rate.Sometimes{Interval: RequirementDuration}, persistedSightings: config.Log.GetNodeState(),
 	}
+	for _, loop := range config.Loops {
+		t.WatchLoop(loop)
+	}
+	t.flags.Store(uint32(FlagCompares))
 	decoder := wire.NewDecoder(t.persistedSightings)
 	for decoder.Len() > 0 {
 		peer := t.GetPeer(uint32(decoder.ReadUvarint()))
@@ -146,8 +146,7 @@ func (t *Transport) GetPeer(nodeID uint32) *Peer {
 		return cmp.Compare(peer.nodeID, target)
 	})
 	if !found {
-		peer := &Peer{transport: t, nodeID: nodeID, windowOffset: unknownOffset}
-		peer.clockOffset.Store(unknownOffset)
+		peer := &Peer{transport: t, nodeID: nodeID}
 		t.peers = slices.Insert(slices.Clone(t.peers), index, peer)
 	}
 	return t.peers[index]
@@ -161,7 +160,9 @@ func (t *Transport) ListPeers() []*Peer {
 }
 
 // GetElapsedMilli returns the monotonic milliseconds since New.
-func (t *Transport) GetElapsedMilli() int64 { return time.Since(t.startTime).Milliseconds() }
+func (t *Transport) GetElapsedMilli() int64 { return t.getElapsedTime().Milliseconds() }
+
+func (t *Transport) getElapsedTime() time.Duration { return time.Since(t.startTime) }
 
 // GetSentCounts returns the frames and bytes sent so far.
 func (t *Transport) GetSentCounts() (frameCount, byteCount uint64) {
@@ -180,13 +181,15 @@ func (t *Transport) wakeDialer() {
 	wakeup.Signal(t.dialWake)
 }
 
+// runTicker wakes for each tick, and when a peer's silence reaches the timeout.
 func (t *Transport) runTicker() {
 	// Ticks fall on multiples of the wall clock, so peers' heartbeats arrive while
 	// this process is awake for its own. That is most of an idle node's cost.
 	phase := time.Duration(t.config.Clock.GetUnixMilli()) * time.Millisecond % TickInterval
-	ticker := time.NewTicker(TickInterval - phase)
-	defer ticker.Stop()
-	for {
+	tickTime := t.getElapsedTime() + TickInterval - phase
+	timer := time.NewTimer(TickInterval - phase)
+	defer timer.Stop()
+	for wakeTime := tickTime; ; {
 		select {
 		case <-t.ctx.Done():
 			return
@@ -194,34 +197,42 @@ func (t *Transport) runTicker() {
 			for _, peer := range t.ListPeers() {
 				peer.dialIfRequired()
 			}
-		case <-ticker.C:
-			tick := t.tickCount.Add(1)
-			if tick == 1 {
-				ticker.Reset(TickInterval)
+		case <-timer.C:
+			now := t.getElapsedTime()
+			stall, isTick := now-wakeTime, now >= tickTime
+			if isTick {
+				tickTime = now + TickInterval - (now-tickTime)%TickInterval
 			}
-			t.handleTick(tick)
+			wakeTime = tickTime
+			for _, peer := range t.ListPeers() {
+				wakeTime = min(wakeTime, peer.checkSilence(now, stall))
+			}
+			if isTick {
+				t.handleTick(t.tickCount.Add(1))
+			}
+			timer.Reset(wakeTime - t.getElapsedTime())
 		}
 	}
 }
 
 func (t *Transport) handleTick(tick int64) {
-	t.flags.Store(uint32(t.config.OnTick()))
+	t.updateClusterClock(tick)
+	t.checkLoops()
+	t.flags.Store(uint32(t.config.OnTick() | FlagCompares))
 	for _, peer := range t.ListPeers() {
-		peer.checkLiveness()
-		if tick%redialTicks == 0 {
+		peer.renewConnection()
+		if tick%maintenanceTicks == 0 {
 			peer.dialIfRequired()
 		}
-		if tick%clockWindowTicks == 0 {
-			peer.rotateClockWindow()
-		}
 	}
-	t.correctClocksOfDownPeers()
-	if tick%persistTicks == 0 {
+	if tick%maintenanceTicks == 0 {
 		t.persistSightings()
 	}
 }
 
 func (t *Transport) persistSightings() {
+	t.sightingsMutex.Lock()
+	defer t.sightingsMutex.Unlock()
 	var state []byte
 	for _, peer := range t.ListPeers() {
 		peer.mutex.Lock()

@@ -24,6 +24,23 @@ const (
 	KindReplicaMissing
 )
 
+// The messages for a peer that has set transport.FlagCompares.
+const (
+	// KindCompare asks a voter to enter at least Term and describe its log. Commit is a nonce.
+	KindCompare MessageKind = 96 + iota
+	// KindCompareResponse repeats Commit, with the voter's Term, its last entry's
+	// Index and LogTerm, and Reject if it leads. Context has its applied membership
+	// and then those of later entries, each with a length prefix.
+	KindCompareResponse
+	// KindDiverged says that the sender's committed entries contradict a leader's
+	// log, or with Reject, that the recipient's contradict the sender's log.
+	KindDiverged
+)
+
+// KindCampaign asks a voter without a leader to request pre-votes. It is sent only to a voter
+// whose rejection of a pre-vote has named its last entry in Index and LogTerm.
+const KindCampaign MessageKind = 104
+
 // envelopeSize covers the length and the shard ID that precede a message.
 const envelopeSize = 8
 

@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -15,7 +16,8 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 func TestClient(t *testing.T) {
@@ -92,8 +94,13 @@ func TestClient(t *testing.T) {
 		var group errgroup.Group
 		for index := range count {
 			group.Go(func() error {
-				_, err := c.Put(ctx, fmt.Sprintf("{s}/%d", index), value)
-				return err
+				// These values exceed a small node's budgets, so a slow disk throttles the shard.
+				for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
+					_, err := c.Put(ctx, fmt.Sprintf("{s}/%d", index), value)
+					if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Reason != request.ReasonThrottled || time.Now().After(deadline) {
+						return err
+					}
+				}
 			})
 		}
 		require.NoError(t, group.Wait())

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 func writeFile(t *testing.T, content string) string {
@@ -76,7 +78,7 @@ func TestDataCommands(t *testing.T) {
 			"KEY EXPECTED VALUE":       {"cas", "bad", "a"},
 			"invalid JSON":             {"txn", "{"},
 			"no complete partition":    {"scan", "bad"},
-			"connect to the cluster":   {"put", "bad", "a", "--endpoints", findFreeAddresses(t, 1)[0]},
+			"connect to the cluster":   {"put", "bad", "a", "--endpoints", devtest.ReserveAddresses(t)[0]},
 		} {
 			result := c.requireStatus(t, 1, append(arguments, "--json")...)
 			require.Contains(t, result.stderr, message)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 const identityHeader = "Idempotency-Key"
@@ -83,8 +83,8 @@ func TestHTTP(t *testing.T) {
 		n.requireStatus(t, 200, "DELETE", path, "")
 		require.NotContains(t, []string{first, second}, n.requireStatus(t, 200, "PUT", path, "d").header.Get("ETag"))
 		n.requireStatus(t, 412, "POST", "/v1/cas/conditional", `{"expected_value": "x", "value": "e"}`, identityHeader, "7")
-		n.requireStatus(t, 200, "POST", "/v1/cas/conditional", `{"expected_value": "d", "value": "e"}`, identityHeader, "8")
-		require.Equal(t, "e", n.requireStatus(t, 200, "GET", path, "").body)
+		n.requireStatus(t, 200, "POST", "/v1/cas/conditional", `{"expected_value": "d", "value": "null"}`, identityHeader, "8")
+		require.Equal(t, "null", n.requireStatus(t, 200, "GET", path, "").body)
 	})
 
 	t.Run("TTL", func(t *testing.T) {
@@ -127,6 +127,12 @@ func TestHTTP(t *testing.T) {
 		require.Regexp(t, `^{"records":\[{"key":"{t}/hold/2","value_base64":"/w==","version":"\d+"}\],"more":false}`,
 			n.requireStatus(t, 200, "GET", "/v1/scan?prefix={t}/hold/&start_after={t}/hold/1", "").body)
 	})
+
+	t.Run("QuotedIdempotencyKeys", func(t *testing.T) {
+		testQuotedIdempotencyKeys(t, n, newClient(t, client.Config{Endpoints: cluster.GetEndpoints()}))
+	})
+
+	t.Run("Preconditions", func(t *testing.T) { testPreconditions(t, n) })
 
 	t.Run("BadInputChangesNothing", func(t *testing.T) { testBadHTTPInput(t, n) })
 
@@ -181,8 +187,16 @@ func testBadHTTPInput(t *testing.T, n httpNode) {
 		{400, "100 years", "PUT", text + "?ttl=999999h", "", nil},
 		{400, "consistency", "GET", text + "?consistency=eventual", "", nil},
 		{400, "partition key", "GET", "/v1/scan?prefix=plain", "", nil},
-		{400, "If-Match", "PUT", text, "", []string{"If-Match", `W/"1"`}},
-		{400, "If-None-Match", "PUT", text, "", []string{"If-None-Match", `"1"`}},
+		{400, "If-Match", "PUT", text, "", []string{"If-Match", `"1`}},
+		{400, "If-Match", "PUT", text, "", []string{"If-Match", ""}},
+		{400, "1 to 63 entity tags", "PUT", text, "", []string{"If-Match", strings.Repeat(`"1",`, 64)}},
+		{400, "If-None-Match", "PUT", text, "", []string{"If-None-Match", `"1", *`}},
+		{400, "Content-Range", "PUT", text, "ex", []string{"Content-Range", "bytes 1-2/4"}},
+		{415, "gzip", "PUT", text, "", []string{"Content-Encoding", "gzip"}},
+		{415, "br", "POST", counter, `{"delta": -1}`, []string{"Content-Encoding", "Identity, br"}},
+		{400, "/min is null", "POST", counter, `{"delta": -1, "min": null}`, nil},
+		{400, "/ttl is null", "POST", "/v1/cas/{bad}text", `{"expected_value": "text", "value": "null", "ttl": null}`, nil},
+		{400, "/operations/0/delete/if_version is null", "POST", "/v1/txn", `{"operations": [{"delete": {"key": "{bad}text", "if_version": null}}]}`, nil},
 		{400, "If-Match", "POST", counter, `{"delta": -1}`, []string{"If-Match", `"1"`}},
 		{403, "cross-origin", "PUT", text, "", []string{"Sec-Fetch-Site", "cross-site"}},
 		{404, "not part of the API", "GET", "/v1/unknown", "", nil},

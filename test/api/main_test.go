@@ -18,7 +18,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 // waitTimeout bounds waits that are expected to end much sooner.
@@ -65,6 +65,7 @@ func (n httpNode) trySend(ctx context.Context, method, path string, body io.Read
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Add(headers[index], headers[index+1])
 	}
+	request.Host = request.Header.Get("Host")
 	response, err := n.client.Do(request)
 	if err != nil {
 		return httpReply{}, err

@@ -2,9 +2,6 @@ package api_test
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,21 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
-
-// findFreeAddresses returns loopback addresses below the ephemeral port range,
-// where no outgoing connection takes a port before a server binds it.
-func findFreeAddresses(t *testing.T, count int) (addresses []string) {
-	for len(addresses) < count {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 21000+rand.N(1000))); err == nil {
-			defer listener.Close()
-			addresses = append(addresses, listener.Addr().String())
-		}
-		require.NoError(t, t.Context().Err())
-	}
-	return addresses
-}
 
 // serverProcess is a node that a test starts as an operator would.
 type serverProcess struct {
@@ -41,7 +25,7 @@ type serverProcess struct {
 }
 
 func newServerProcess(t *testing.T) *serverProcess {
-	addresses, directory := findFreeAddresses(t, 3), t.TempDir()
+	addresses, directory := devtest.ReserveAddresses(t), t.TempDir()
 	return &serverProcess{
 		clientAddress: addresses[0], httpAddress: addresses[1], peerAddress: addresses[2],
 		dataDirectory: filepath.Join(directory, "data"), logPath: filepath.Join(directory, "log"),

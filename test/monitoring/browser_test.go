@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/cluster/clustertest"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 )
 
 // browserTab records what its page requests, and the errors that the browser reports.

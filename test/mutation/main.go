@@ -2,10 +2,10 @@
 // bug into the tests through "go test -overlay", so that no source file changes,
 // and reports which tests detect it. Run it from the module's root:
 //
-//	go run ./test/mutation [-parallel N] [-output DIRECTORY] [NAME...]
+//	go run ./test/mutation [-all] [-parallel N] [-output DIRECTORY] [NAME...]
 //
 // It fails if a replacement no longer matches, a mutation does not compile, a
-// test fails without a mutation, or no test detects a mutation.
+// detecting test also fails without the mutation, or no test detects a mutation.
 package main
 
 import (
@@ -46,11 +46,12 @@ func extractFinding(output string) string {
 }
 
 func main() {
-	parallelism := flag.Int("parallel", max(runtime.NumCPU()/4, 1), "number of concurrent tests")
+	parallelism := flag.Int("parallel", max(runtime.NumCPU()/2, 1), "number of concurrent tests")
 	outputDirectory := flag.String("output", "", "directory that keeps each test's output")
+	runsAllTests := flag.Bool("all", false, "run the other tests of a mutation after one has detected it")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runMutations(ctx, flag.Args(), max(*parallelism, 1), *outputDirectory)
+	err := runMutations(ctx, flag.Args(), max(*parallelism, 1), *outputDirectory, *runsAllTests)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mutation:", err)
@@ -79,7 +80,7 @@ func selectMutations(names []string) ([]mutation, error) {
 	return selected, nil
 }
 
-func runMutations(ctx context.Context, names []string, parallelism int, outputDirectory string) error {
+func runMutations(ctx context.Context, names []string, parallelism int, outputDirectory string, runsAllTests bool) error {
 	startTime := time.Now()
 	selected, err := selectMutations(names)
 	if err != nil {
@@ -95,44 +96,60 @@ func runMutations(ctx context.Context, names []string, parallelism int, outputDi
 			return err
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelism)
-	var mutex sync.Mutex
-	detectionCounts := map[string]int{}
-	for _, current := range selected {
+	// reportTest runs a test with a mutation, prints the result, and reports whether the test has failed.
+	reportTest := func(name string, test testName) (bool, error) {
+		output, hasFailed, err := runTest(ctx, filepath.Join(workDirectory, name), test)
+		if outputDirectory != "" {
+			path := filepath.Join(outputDirectory, name+"."+strings.ReplaceAll(test.name, "/", ".")+".log")
+			err = errors.Join(err, os.MkdirAll(outputDirectory, 0o755), os.WriteFile(path, []byte(output), 0o644))
+		}
+		switch {
+		case err != nil:
+			return false, fmt.Errorf("run %s with mutation %s: %w\n%.4000s", test.name, name, err, output)
+		case hasFailed:
+			fmt.Printf("%-29s FAILS  %s: %.160s\n", name, test.name, extractFinding(output))
+		default:
+			fmt.Printf("%-29s passes %s\n", name, test.name)
+		}
+		return hasFailed, nil
+	}
+	// A failure is a detection only if the test passes without the mutation.
+	checkUnchanged := map[testName]func() error{}
+	for _, test := range selected[0].tests {
+		checkUnchanged[test] = sync.OnceValue(func() error {
+			hasFailed, err := reportTest(selected[0].name, test)
+			if hasFailed {
+				return fmt.Errorf("%s fails without a mutation", test.name)
+			}
+			return err
+		})
+	}
+	checkMutation := func(current mutation) error {
+		isDetected := false
 		for _, test := range current.tests {
-			group.Go(func() error {
-				output, hasFailed, err := runTest(ctx, filepath.Join(workDirectory, current.name), test)
-				if outputDirectory != "" {
-					path := filepath.Join(outputDirectory, current.name+"."+strings.ReplaceAll(test.name, "/", ".")+".log")
-					err = errors.Join(err, os.MkdirAll(outputDirectory, 0o755), os.WriteFile(path, []byte(output), 0o644))
-				}
-				if err != nil {
-					return fmt.Errorf("run %s with mutation %s: %w\n%.4000s", test.name, current.name, err, output)
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				if !hasFailed {
-					fmt.Printf("%-29s passes %s\n", current.name, test.name)
-					return nil
-				}
-				detectionCounts[current.name]++
-				fmt.Printf("%-29s FAILS  %s: %.160s\n", current.name, test.name, extractFinding(output))
-				return nil
-			})
+			hasFailed, err := reportTest(current.name, test)
+			if hasFailed {
+				isDetected, err = true, checkUnchanged[test]()
+			}
+			if err != nil || (isDetected && !runsAllTests) {
+				return err
+			}
 		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if count := detectionCounts[selected[0].name]; count > 0 {
-		return fmt.Errorf("%d tests fail without a mutation", count)
-	}
-	for _, current := range selected[1:] {
-		if detectionCounts[current.name] == 0 {
-			err = errors.Join(err, fmt.Errorf("no test detects %s", current.name))
+		if !isDetected {
+			return fmt.Errorf("no test detects %s", current.name)
 		}
+		return nil
 	}
+	var group errgroup.Group
+	group.SetLimit(parallelism)
+	results := make([]error, len(selected)-1)
+	for index, current := range selected[1:] {
+		group.Go(func() error {
+			results[index] = checkMutation(current)
+			return nil
+		})
+	}
+	err = errors.Join(group.Wait(), errors.Join(results...))
 	if err == nil {
 		fmt.Printf("Detected all %d mutations in %v\n", len(selected)-1, time.Since(startTime).Round(time.Second))
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/devcluster/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 

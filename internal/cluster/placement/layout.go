@@ -19,6 +19,8 @@ type layout struct {
 	shards [][]int
 	// hasLeader is true while a shard's first node is its preferred leader.
 	hasLeader []bool
+	// isConcentrated is each shard's Placement.is_concentrated, and isPinned its is_leader_pinned.
+	isConcentrated, isPinned []bool
 	// load is each node's replica count, and quota its ideal value.
 	load  []int
 	quota []float64
@@ -29,13 +31,15 @@ type layout struct {
 func newLayout(topology *nodev1.Topology) *layout {
 	nodeCount := len(topology.Nodes)
 	l := &layout{
-		nodes:        topology.Nodes,
-		replicaCount: int(topology.ReplicaCount),
-		shards:       make([][]int, len(topology.Shards)),
-		hasLeader:    make([]bool, len(topology.Shards)),
-		load:         make([]int, nodeCount),
-		quota:        make([]float64, nodeCount),
-		sharedCount:  make([][]int32, nodeCount),
+		nodes:          topology.Nodes,
+		replicaCount:   int(topology.ReplicaCount),
+		shards:         make([][]int, len(topology.Shards)),
+		hasLeader:      make([]bool, len(topology.Shards)),
+		isConcentrated: make([]bool, len(topology.Shards)),
+		isPinned:       make([]bool, len(topology.Shards)),
+		load:           make([]int, nodeCount),
+		quota:          make([]float64, nodeCount),
+		sharedCount:    make([][]int32, nodeCount),
 	}
 	indexByID := make(map[uint32]int, nodeCount)
 	for node, descriptor := range l.nodes {
@@ -59,8 +63,8 @@ func newLayout(topology *nodev1.Topology) *layout {
 				members = append(members, node)
 			}
 		}
-		l.shards[shard], l.hasLeader[shard] = members, len(members) > 0
-		if shard > 0 {
+		l.shards[shard], l.hasLeader[shard], l.isConcentrated[shard] = members, len(members) > 0, placement.IsConcentrated
+		if l.isPinned[shard] = placement.IsLeaderPinned; shard > 0 {
 			l.countMembers(members, 1)
 		}
 	}
@@ -94,7 +98,7 @@ func (l *layout) setMembers(shard int, members []int) {
 			members[0], members[index] = members[index], members[0]
 		}
 	}
-	if l.shards[shard] = members; shard > 0 {
+	if l.shards[shard], l.isPinned[shard] = members, false; shard > 0 {
 		l.countMembers(previous, -1)
 		l.countMembers(members, 1)
 	}
@@ -188,7 +192,7 @@ func (l *layout) balanceReplicas() {
 	shardCounts := make(map[string]int)
 	var order []int
 	for shard := 1; shard < len(l.shards); shard++ {
-		keys[shard] = getCopysetKey(l.shards[shard])
+		keys[shard] = GetCopysetKey(l.shards[shard])
 		shardCounts[keys[shard]]++
 		order = append(order, shard)
 	}
@@ -264,10 +268,19 @@ func (l *layout) shiftReplica(source int, order []int) bool {
 // finishPlacements places the metadata group, picks leaders and returns the placements.
 func (l *layout) finishPlacements() []*nodev1.Placement {
 	l.repairShard(0, MetadataReplicaCount, computeShares(l.active, MetadataReplicaCount).zoneLimit)
+	return l.chooseLeaders()
+}
+
+func (l *layout) chooseLeaders() []*nodev1.Placement {
+	l.concentrateLeaders()
 	l.balanceLeaders()
+	return l.getPlacements()
+}
+
+func (l *layout) getPlacements() []*nodev1.Placement {
 	placements := make([]*nodev1.Placement, len(l.shards))
 	for shard, members := range l.shards {
-		placements[shard] = &nodev1.Placement{NodeIds: make([]uint32, len(members))}
+		placements[shard] = &nodev1.Placement{NodeIds: make([]uint32, len(members)), IsConcentrated: l.isConcentrated[shard], IsLeaderPinned: l.isPinned[shard]}
 		for i, node := range members {
 			placements[shard].NodeIds[i] = l.nodes[node].Id
 		}
@@ -279,6 +292,7 @@ func isSameSet(a, b []int) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(node int) bool { return !slices.Contains(b, node) })
 }
 
-func getCopysetKey(members []int) string {
+// GetCopysetKey returns the same key for every order of members.
+func GetCopysetKey[T int | uint32](members []T) string {
 	return fmt.Sprint(slices.Sorted(slices.Values(members)))
 }

@@ -3,12 +3,13 @@ package placement
 import "slices"
 
 // balanceLeaders gives every shard an active preferred leader, and balances the
-// leader counts of data shards as evenly as the replica sets allow.
+// leader counts of data shards as evenly as the replica sets allow. It counts
+// concentrated and pinned shards, but does not move them.
 func (l *layout) balanceLeaders() {
 	ledShards := make([][]int, len(l.nodes))
 	var unassigned []int
 	for shard, members := range l.shards {
-		if !l.hasLeader[shard] || !l.isActive(members[0]) {
+		if !l.isConcentrated[shard] && (!l.hasLeader[shard] || !l.isActive(members[0])) {
 			unassigned = append(unassigned, shard)
 		} else if shard > 0 {
 			ledShards[members[0]] = append(ledShards[members[0]], shard)
@@ -41,6 +42,9 @@ func (l *layout) shiftLeader(source int, ledShards [][]int) bool {
 	reachedBy := map[int]int{source: 0}
 	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
 		for _, shard := range ledShards[queue[0]] {
+			if l.isConcentrated[shard] || l.isPinned[shard] {
+				continue
+			}
 			for _, node := range l.shards[shard] {
 				if _, reached := reachedBy[node]; reached || !l.isActive(node) {
 					continue

@@ -2,8 +2,9 @@
 // deterministic and does no I/O.
 //
 // Its goals, in order of priority: spread each shard over zones, balance
-// replica and leader counts, move few replicas, and give each node few peers,
-// because Raft messages batch per peer.
+// replica counts, move few replicas, and give each node few peers, because Raft
+// messages batch per peer. A concentrated copyset has one preferred leader, and
+// the leader counts of the others are balanced, unless BalanceLoad has chosen them.
 package placement
 
 import (
@@ -37,6 +38,8 @@ type Options struct {
 	Scatter int
 	// Random uses a new grouping for every few shards: the highest Scatter.
 	Random bool
+	// Concentrate gives each copyset one preferred leader.
+	Concentrate bool
 }
 
 // Validate checks the options for a cluster of nodeCount nodes.
@@ -73,6 +76,9 @@ func Create(nodes []*nodev1.NodeDescriptor, options Options) ([]*nodev1.Placemen
 		shardCount := options.ShardCount*(grouping+1)/groupingCount - options.ShardCount*grouping/groupingCount
 		shards = append(shards, placeGrouping(order, ideal, shardCount, options.ReplicaCount)...)
 		random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	}
+	for _, placement := range shards[1:] {
+		placement.IsConcentrated = options.Concentrate
 	}
 	layout := newLayout(&nodev1.Topology{Nodes: nodes, Shards: shards, ReplicaCount: uint32(options.ReplicaCount)})
 	clear(layout.hasLeader)

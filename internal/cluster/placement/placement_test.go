@@ -163,6 +163,7 @@ func TestPlacement_IsValidAndBalancedForAnyFleet(t *testing.T) {
 			ShardCount:   rapid.IntRange(1, 400).Draw(t, "shardCount"),
 			ReplicaCount: rapid.IntRange(1, min(7, nodeCount)).Draw(t, "replicaCount"),
 			Scatter:      rapid.IntRange(0, 3).Draw(t, "scatter"),
+			Concentrate:  rapid.Bool().Draw(t, "concentrate"),
 		}
 		topology := createTopology(t, options, zoneSizes...)
 		requireValid(t, topology, 2)
@@ -175,6 +176,11 @@ func TestPlacement_IsValidAndBalancedForAnyFleet(t *testing.T) {
 			}
 			applyRebalance(topology)
 			requireValid(t, topology, 1)
+			requireStableLeaders(t, topology)
+			changed := rapid.SampledFrom(ListCopysets(topology)).Draw(t, "changed")
+			changed.IsConcentrated = !changed.IsConcentrated
+			topology.Shards = ArrangeLeaders(topology, []Copyset{changed})
+			requireStableLeaders(t, topology)
 		}
 	})
 }

@@ -32,7 +32,7 @@ func Summarize(topology *nodev1.Topology) Summary {
 	copysets := make(map[string]bool)
 	for _, members := range l.shards[1:] {
 		leaderCounts[members[0]]++
-		copysets[getCopysetKey(members)] = true
+		copysets[GetCopysetKey(members)] = true
 		zoneCounts := make(map[string]int)
 		for _, node := range members {
 			zoneCounts[l.nodes[node].Zone]++

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/format"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -22,10 +23,12 @@ type modelNode struct {
 	isDown          bool
 	topologyVersion uint64
 	replicas        map[uint32]*modelReplica
+	load            *nodev1.Load
 }
 
 type modelReplica struct {
 	id, term   uint64
+	writeCount uint64
 	isLeader   bool
 	membership *nodev1.Membership
 }
@@ -39,12 +42,14 @@ type modelShard struct {
 // model is a cluster that follows the contract of the Node service, and fails
 // the test if an action breaks a safety rule.
 type model struct {
-	t           require.TestingT
-	now         time.Time
-	plan        *adminv1.Plan
-	nodes       map[uint32]*modelNode
-	shards      []modelShard
-	lastStoreID uint64
+	// hasIdleMachines is false for machines that are 70% busy under load.
+	hasIdleMachines bool
+	t               require.TestingT
+	now             time.Time
+	plan            *adminv1.Plan
+	nodes           map[uint32]*modelNode
+	shards          []modelShard
+	lastStoreID     uint64
 	// holdsSnapshots keeps learners empty.
 	holdsChanges, holdsSnapshots bool
 	actionCounts                 map[Kind]int
@@ -55,11 +60,12 @@ func newModel(t require.TestingT, nodeCount, shardCount, replicaCount int) *mode
 	m := &model{t: t, now: time.Unix(1, 0), nodes: make(map[uint32]*modelNode), actionCounts: make(map[Kind]int)}
 	m.plan = &adminv1.Plan{Topology: &nodev1.Topology{ClusterId: 7, ClusterName: "model", Version: BootstrapVersion, ReplicaCount: uint32(replicaCount), NextNodeId: 1}}
 	topology := m.plan.Topology
+	topology.FormatVersion = format.CurrentVersion
 	for range nodeCount {
 		m.appendNode(topology)
 	}
 	var err error
-	topology.Shards, err = placement.Create(topology.Nodes, placement.Options{ShardCount: shardCount, ReplicaCount: replicaCount})
+	topology.Shards, err = placement.Create(topology.Nodes, placement.Options{ShardCount: shardCount, ReplicaCount: replicaCount, Concentrate: true})
 	require.NoError(t, err)
 	for _, placed := range topology.Shards {
 		membership := &nodev1.Membership{Version: 1, NextReplicaId: uint64(len(placed.NodeIds)) + 1}
@@ -112,7 +118,7 @@ func (m *model) editNodes(edit func(*nodev1.Topology)) {
 
 func (m *model) isRunning(member *nodev1.Member) bool {
 	node := m.nodes[member.NodeId]
-	return !node.isDown && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId && node.clusterID == m.plan.Topology.ClusterId
+	return node != nil && !node.isDown && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId && node.clusterID == m.plan.Topology.ClusterId
 }
 
 // findLiveReplica returns the replica of a member that takes part in Raft, or nil.
@@ -149,8 +155,8 @@ func (m *model) advanceShard(id uint32) {
 		m.electIfLeaderless(id, member)
 	}
 	for _, member := range shard.membership.Members {
-		if replicas := m.nodes[member.NodeId].replicas; member.Learner && m.isRunning(member) && replicas[id] == nil && !m.holdsSnapshots {
-			replicas[id] = &modelReplica{id: member.ReplicaId}
+		if member.Learner && m.isRunning(member) && m.nodes[member.NodeId].replicas[id] == nil && !m.holdsSnapshots {
+			m.nodes[member.NodeId].replicas[id] = &modelReplica{id: member.ReplicaId}
 		}
 		if replica := m.findLiveReplica(id, member); replica != nil {
 			replica.term, replica.membership, replica.isLeader = shard.term, shard.membership, member.NodeId == shard.leaderID
@@ -172,12 +178,13 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 		return nil
 	}
 	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
+	status.MaxFormatVersion, status.Load = m.plan.Topology.FormatVersion, node.load
 	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
 		for _, id := range slices.Sorted(maps.Keys(node.replicas)) {
 			replica := node.replicas[id]
 			status.Replicas = append(status.Replicas, &nodev1.ReplicaStatus{
 				ShardId: id, ReplicaId: replica.id, Term: replica.term, IsLeader: replica.isLeader, Membership: replica.membership,
-				LastIndex: 1 << 30, AppliedIndex: 1 << 30, FlushedIndex: 1 << 30, CaughtUp: true,
+				LastIndex: 1 << 30, AppliedIndex: 1 << 30, FlushedIndex: 1 << 30, CaughtUp: true, WriteCount: replica.writeCount,
 				IsChangingMembership: replica.isLeader && m.holdsChanges,
 			})
 		}
@@ -262,7 +269,15 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 		}
 		FindMember(next, action.NodeID).Learner = false
 	default:
-		next.Members = slices.DeleteFunc(next.Members, func(other *nodev1.Member) bool { return other.NodeId == action.NodeID })
+		replicaCount := len(m.plan.Topology.Shards[id].NodeIds)
+		switch {
+		case member.Learner || next.CanDropVoter(replicaCount) || m.plan.Topology.FormatVersion < placeholderFormatVersion:
+			next.Members = slices.DeleteFunc(next.Members, func(other *nodev1.Member) bool { return other.ReplicaId == member.ReplicaId })
+		case member.IsPlaceholder():
+			return false
+		default:
+			FindMember(next, action.NodeID).NodeId = nodev1.PlaceholderNodeID
+		}
 		if action.NodeID == shard.leaderID || !m.hasLiveMajority(id, next) {
 			return false
 		}
@@ -272,14 +287,20 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 	return true
 }
 
-// checkRemoval requires that a voter with intact data leaves a full set of voters.
+func countVoters(membership *nodev1.Membership) int {
+	return len(slices.DeleteFunc(slices.Clone(membership.Members), func(member *nodev1.Member) bool { return member.Learner }))
+}
+
+// checkRemoval requires that the quorum stays a majority of the placement, and
+// that a voter with intact data leaves a full set of voters.
 func (m *model) checkRemoval(id uint32, removed *nodev1.Member, next *nodev1.Membership) {
+	replicaCount := min(int(m.plan.Topology.ReplicaCount), placement.MetadataReplicaCount)
+	require.Greater(m.t, countVoters(next)/2+1, replicaCount/2, "quorum of shard %d", id)
 	node := m.nodes[removed.NodeId]
-	if removed.Learner || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
+	if removed.Learner || node == nil || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
 		return
 	}
-	voters := slices.DeleteFunc(slices.Clone(next.Members), func(member *nodev1.Member) bool { return member.Learner })
-	require.GreaterOrEqual(m.t, len(voters), min(int(m.plan.Topology.ReplicaCount), placement.MetadataReplicaCount), "voters of shard %d", id)
+	require.GreaterOrEqual(m.t, countVoters(next), replicaCount, "voters of shard %d", id)
 }
 
 // startPolls answers a planner's polls with the present state.

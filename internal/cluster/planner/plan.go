@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/format"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -27,6 +28,8 @@ func Retarget(plan *adminv1.Plan) {
 // current one stands. The caller commits it with compare-and-set, then calls Update.
 func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	descriptors, hasChanged, needsRetarget := p.proposeNodes(now)
+	formatVersion, reservedVersion := p.proposeFormatVersions()
+	hasChanged = hasChanged || formatVersion > format.GetVersion(p.plan.Topology) || reservedVersion > format.GetReservedVersion(p.plan.Topology)
 	var finished []uint32
 	if !now.Before(p.nextPublishTime) {
 		for id, target := range p.plan.Targets {
@@ -35,21 +38,46 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 			}
 		}
 	}
-	if !hasChanged && len(finished) == 0 {
-		return nil
+	rearranged, saturationRates := p.proposeArrangements(now)
+	var balanced []*nodev1.Placement
+	var swaps map[uint32]*nodev1.Placement
+	if !hasChanged && len(finished) == 0 && len(rearranged) == 0 {
+		if balanced, swaps = p.proposeBalance(now), p.proposeSwaps(now); balanced == nil && len(swaps) == 0 {
+			return nil
+		}
 	}
 	p.nextPublishTime = now.Add(publishDelayPerNode * time.Duration(len(descriptors)))
 	plan := p.plan.CloneVT()
 	plan.Topology.Version++
 	plan.Topology.Nodes = descriptors
+	plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = formatVersion, reservedVersion
+	if balanced != nil {
+		plan.Topology.Shards = balanced
+	}
+	if len(swaps) > 0 {
+		plan.Targets = swaps
+	}
 	for _, id := range finished {
+		plan.Targets[id].IsConcentrated = p.isDestinationConcentrated(id)
 		plan.Topology.Shards[id] = plan.Targets[id]
 		delete(plan.Targets, id)
+	}
+	if UsesConcentration(plan.Topology) && len(finished)+len(rearranged) > 0 {
+		plan.Topology.Shards, plan.SaturationRates = placement.ArrangeLeaders(plan.Topology, rearranged), saturationRates
 	}
 	if needsRetarget {
 		Retarget(plan)
 	}
 	return plan
+}
+
+// isDestinationConcentrated returns the present arrangement of the copyset that a shard moves to, or of the shard if that copyset is new.
+func (p *Planner) isDestinationConcentrated(shardID uint32) bool {
+	key := placement.GetCopysetKey(p.plan.Targets[shardID].NodeIds)
+	if index := slices.IndexFunc(p.copysets, func(state copysetState) bool { return state.Key == key }); index >= 0 {
+		return p.copysets[index].IsConcentrated
+	}
+	return p.plan.Topology.Shards[shardID].IsConcentrated
 }
 
 func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescriptor, hasChanged, needsRetarget bool) {

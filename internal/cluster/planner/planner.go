@@ -9,7 +9,8 @@
 // Every action stays safe if it is delayed or comes from a deposed controller.
 // A membership change names the version that it was planned for, a voter with
 // an intact store is removed only from a membership whose other voters make up
-// a whole placement, and a replica is erased only with proof of its removal.
+// a whole placement, no removal takes the quorum below a majority of the
+// placement, and a replica is erased only with proof of its removal.
 package planner
 
 import (
@@ -53,9 +54,11 @@ type nodeState struct {
 	full            Poll
 	topologyVersion uint64
 	// downSince is zero while the node serves.
-	downSince time.Time
-	damage    *damage
-	isPolling bool
+	downSince  time.Time
+	damage     *damage
+	load       nodeLoad
+	shardRates shardRates
+	isPolling  bool
 	// isBusy is true from a node-level action until it completes, or after
 	// Join and EraseStore until the next status.
 	isBusy      bool
@@ -77,6 +80,8 @@ type Planner struct {
 	plan             *adminv1.Plan
 	nodes            map[uint32]*nodeState
 	shards           []shardState
+	copysets         []copysetState
+	swaps            swapState
 	// unsettled lists the shards that may need an action, most urgent first.
 	unsettled       []uint32
 	round           uint64
@@ -91,7 +96,7 @@ func New(plan *adminv1.Plan, replacementDelay time.Duration) *Planner {
 		nodes:            make(map[uint32]*nodeState),
 		shards:           make([]shardState, len(plan.Topology.Shards)),
 	}
-	p.setPlan(plan)
+	p.setPlan(plan, time.Time{})
 	return p
 }
 
@@ -126,7 +131,7 @@ func (p *Planner) Discard(polls []Poll) {
 // plan must not be modified afterwards.
 func (p *Planner) Update(plan *adminv1.Plan, polls []Poll, now time.Time) {
 	hasChanged := plan != p.plan
-	p.setPlan(plan)
+	p.setPlan(plan, now)
 	p.Discard(polls)
 	for _, poll := range polls {
 		if node := p.nodes[poll.Node.Id]; node != nil && poll.Node.ClientAddress == node.descriptor.ClientAddress {
@@ -136,9 +141,11 @@ func (p *Planner) Update(plan *adminv1.Plan, polls []Poll, now time.Time) {
 	if hasChanged {
 		p.updateShards()
 	}
+	p.trackFittingCopysets(now)
+	p.trackShardRates(now)
 }
 
-func (p *Planner) setPlan(plan *adminv1.Plan) {
+func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 	if plan == p.plan {
 		return
 	}
@@ -156,6 +163,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan) {
 		node.descriptor, nodes[descriptor.Id] = descriptor, node
 	}
 	p.plan, p.nodes = plan, nodes
+	p.updateCopysets(now)
 }
 
 // observePoll records a poll, and reports whether the shards need a new evaluation.
@@ -177,6 +185,7 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 		node.downSince = now
 	}
 	p.trackDamage(node)
+	p.observeLoad(node)
 	hasChanged := (previous == nil) != (node.status == nil) || previous.GetState() != node.status.GetState() ||
 		previous.GetNode().GetStoreId() != node.status.GetNode().GetStoreId()
 	if hasChanged || node.damage != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -36,6 +37,58 @@ func TestPlanner_RebuildsWipedNodeWithoutWaitingForPolls(t *testing.T) {
 	require.LessOrEqual(t, m.runUntilConverged(planner, 10), 3)
 	require.Equal(t, replicaCount, m.actionCounts[AddLearner])
 	require.Equal(t, 1, m.actionCounts[Join])
+}
+
+// A higher quorum would stop the shard when the rebuilt nodes fail again, and a
+// lower one would acknowledge writes on too few disks.
+func TestPlanner_KeepsTheQuorumWhileItRebuildsAMinority(t *testing.T) {
+	for replicaCount := 3; replicaCount <= placement.MaxReplicaCount; replicaCount++ {
+		for _, isDamaged := range []bool{false, true} {
+			m := newModel(t, replicaCount, 10, replicaCount)
+			planner := m.startPlanner()
+			for index := range uint32(replicaCount-1) / 2 {
+				nodeID := uint32(replicaCount) - index
+				if m.nodes[nodeID].state = nodev1.NodeStatus_STATE_DAMAGED; !isDamaged {
+					m.wipeNode(nodeID)
+				}
+			}
+			for round := 0; m.findDifference() != ""; round++ {
+				require.Less(t, round, 100, m.findDifference())
+				m.runRound(planner, 1)
+				for id, shard := range m.shards[1:] {
+					require.Equal(t, replicaCount/2, countVoters(shard.membership)/2, "shard %d has %v", id+1, shard.membership)
+				}
+			}
+		}
+	}
+}
+
+func TestPlanner_RebuildsOneWipedNodeWhileTheOtherIsDown(t *testing.T) {
+	for _, downNodeID := range []uint32{1, 2} {
+		m := newModel(t, 5, 10, 5)
+		planner := m.startPlanner()
+		m.wipeNode(1)
+		m.wipeNode(2)
+		m.holdsSnapshots = true
+		for range 5 {
+			m.runRound(planner, 20)
+		}
+		m.holdsSnapshots, m.nodes[downNodeID].isDown = false, true
+		for range 5 {
+			m.runRound(planner, 20)
+		}
+		require.Equal(t, len(m.shards), m.actionCounts[Promote])
+	}
+}
+
+// Such a leader would drop the second voter, which model.checkRemoval detects.
+func TestPlanner_RebuildsOneVoterAtATimeUnderLeadersWithoutPlaceholders(t *testing.T) {
+	m := newModel(t, 5, 10, 5)
+	m.plan.Topology.FormatVersion = 1
+	planner := m.startPlanner()
+	m.wipeNode(1)
+	m.wipeNode(2)
+	m.runUntilConverged(planner, 10)
 }
 
 func TestPlanner_BoundsLearnersPerNode(t *testing.T) {
@@ -210,7 +263,7 @@ func injectFault(t *rapid.T, m *model) {
 	nodeID := uint32(rapid.IntRange(1, len(m.nodes)).Draw(t, "node"))
 	isIntact := func(member *nodev1.Member) bool {
 		node := m.nodes[member.NodeId]
-		return member.NodeId != nodeID && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId
+		return node != nil && member.NodeId != nodeID && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId
 	}
 	canLoseStore := !slices.ContainsFunc(m.shards, func(shard modelShard) bool { return !HasMajority(shard.membership, isIntact) })
 	switch fault := rapid.SampledFrom([]string{"stop", "start", "start", "wipe", "damage", "add", "drain", "wait"}).Draw(t, "fault"); {
@@ -236,7 +289,7 @@ func injectFault(t *rapid.T, m *model) {
 
 func TestPlanner_IsSafeAndConvergesWithOverlappingControllers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		replicaCount := rapid.SampledFrom([]int{3, 5}).Draw(t, "replicaCount")
+		replicaCount := rapid.SampledFrom([]int{3, 4, 5, 7}).Draw(t, "replicaCount")
 		m := newModel(t, rapid.IntRange(replicaCount, 9).Draw(t, "nodeCount"), rapid.IntRange(1, 8).Draw(t, "shardCount"), replicaCount)
 		controllers := []*overlappingController{{planner: m.startPlanner()}, {planner: m.startPlanner()}}
 		execute := func(c *overlappingController, count int, losesReply bool) {

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -90,15 +91,18 @@ func IsServing(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) boo
 		status.GetNode().GetStoreId() == descriptor.GetStoreId()
 }
 
-// CheckIdentity returns an error if status comes from another cluster or from
-// another node. Nothing may be sent to such a node.
+// CheckIdentity returns an error if status comes from another cluster, another
+// node, or a release that lacks the cluster's format version. Nothing may be sent to such a node.
 func CheckIdentity(topology *nodev1.Topology, nodeID uint32, status *nodev1.NodeStatus) error {
 	if status.ClusterName != topology.ClusterName || status.ClusterId != 0 && status.ClusterId != topology.ClusterId {
-		return fmt.Errorf("address belongs to cluster %q (ID %x), expected %q (ID %x)",
+		return fmt.Errorf("address belongs to cluster %q (ID %d), expected %q (ID %d)",
 			status.ClusterName, status.ClusterId, topology.ClusterName, topology.ClusterId)
 	}
 	if id := status.GetNode().GetId(); id != 0 && id != nodeID {
 		return fmt.Errorf("address belongs to node %d, expected node %d", id, nodeID)
+	}
+	if supported := format.GetSupportedVersion(status); supported < format.GetVersion(topology) {
+		return fmt.Errorf("the node's release supports format version %d, but the cluster has format version %d; upgrade the node", supported, format.GetVersion(topology))
 	}
 	return nil
 }

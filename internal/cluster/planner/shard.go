@@ -4,12 +4,18 @@ import (
 	"math"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // missingRounds is how long a running store must lack a voter's replica before
 // that voter counts as gone.
 const missingRounds = 5
+
+// placeholderFormatVersion identifies the first release whose leaders leave
+// placeholders. Earlier releases can read them.
+const placeholderFormatVersion = 2
 
 type shardState struct {
 	report ShardReport
@@ -103,8 +109,22 @@ func (p *Planner) hasVoters(shard *shardState, nodeIDs []uint32) bool {
 	return true
 }
 
+// keepsQuorum reports whether the shard's quorum is still a majority of its
+// placement once its leader has removed a member.
+func (p *Planner) keepsQuorum(id uint32, removed *nodev1.Member) bool {
+	shard := &p.shards[id]
+	if removed.Learner || shard.membership.CanDropVoter(len(p.plan.Topology.Shards[id].NodeIds)) {
+		return true
+	}
+	// The leader must leave a placeholder. That takes a release that has them.
+	return !removed.IsPlaceholder() && format.GetSupportedVersion(p.nodes[shard.leaderID].status) >= placeholderFormatVersion
+}
+
 // planShard returns the next step of one shard: erase removed replicas, remove
 // gone members, promote, add, and only then remove healthy voters.
+//
+// A placeholder is removed after the promotion that frees it and before the next
+// one, so a repair neither lowers nor raises the quorum (journal/repair-quorum.md).
 func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bool) {
 	shard := &p.shards[id]
 	for _, replica := range shard.report.Replicas {
@@ -118,7 +138,10 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		return Action{}, false
 	}
 	ask := func(kind Kind, nodeID uint32) (Action, bool) {
-		return Action{Kind: kind, Recipient: leader.descriptor, NodeID: nodeID}, true
+		// A leader takes the placement's size, which changes only for the metadata group, from its own topology. With
+		// an outdated size, a removal would lower the quorum too far, or leave a placeholder that keeps it too high.
+		isLeaderOutdated := id == keyspace.MetadataShard && leader.topologyVersion < p.plan.Topology.Version
+		return Action{Kind: kind, Recipient: leader.descriptor, NodeID: nodeID}, kind != RemoveMember || !isLeaderOutdated
 	}
 	published := p.plan.Topology.Shards[id].NodeIds
 	desired := published
@@ -127,7 +150,7 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 	}
 	members := shard.membership.GetMembers()
 	for _, member := range members {
-		if p.isGone(shard, member) || member.Learner && !slices.Contains(desired, member.NodeId) {
+		if (p.isGone(shard, member) || member.Learner && !slices.Contains(desired, member.NodeId)) && p.keepsQuorum(id, member) {
 			return ask(RemoveMember, member.NodeId)
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	Consistency_CONSISTENCY_LINEARIZABLE Consistency = 0
 	// Linearizable, served by any replica.
 	Consistency_CONSISTENCY_FOLLOWER Consistency = 1
-	// The local state of any replica that has caught up since its start.
+	// The local state of any replica, at most 10 s old.
 	Consistency_CONSISTENCY_STALE Consistency = 2
 )
 
@@ -82,6 +82,9 @@ const (
 	Condition_CONDITION_VERSION Condition = 3
 	// The key is present and its value equals expected_value.
 	Condition_CONDITION_VALUE Condition = 4
+	// The version is, or is not, among Operation.expected_versions.
+	Condition_CONDITION_VERSION_IN     Condition = 5
+	Condition_CONDITION_VERSION_NOT_IN Condition = 6
 )
 
 // Enum value maps for Condition.
@@ -92,13 +95,17 @@ var (
 		2: "CONDITION_PRESENT",
 		3: "CONDITION_VERSION",
 		4: "CONDITION_VALUE",
+		5: "CONDITION_VERSION_IN",
+		6: "CONDITION_VERSION_NOT_IN",
 	}
 	Condition_value = map[string]int32{
-		"CONDITION_NONE":    0,
-		"CONDITION_ABSENT":  1,
-		"CONDITION_PRESENT": 2,
-		"CONDITION_VERSION": 3,
-		"CONDITION_VALUE":   4,
+		"CONDITION_NONE":           0,
+		"CONDITION_ABSENT":         1,
+		"CONDITION_PRESENT":        2,
+		"CONDITION_VERSION":        3,
+		"CONDITION_VALUE":          4,
+		"CONDITION_VERSION_IN":     5,
+		"CONDITION_VERSION_NOT_IN": 6,
 	}
 )
 
@@ -261,6 +268,8 @@ const (
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 9
 	ErrorCode_ERROR_CODE_OVERLOADED  ErrorCode = 10
 	ErrorCode_ERROR_CODE_TIMEOUT     ErrorCode = 11
+	// Only for a request with max_result_size: retry with Error.required_result_size.
+	ErrorCode_ERROR_CODE_RESULT_LIMIT ErrorCode = 12
 )
 
 // Enum value maps for ErrorCode.
@@ -278,6 +287,7 @@ var (
 		9:  "ERROR_CODE_UNAVAILABLE",
 		10: "ERROR_CODE_OVERLOADED",
 		11: "ERROR_CODE_TIMEOUT",
+		12: "ERROR_CODE_RESULT_LIMIT",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":          0,
@@ -292,6 +302,7 @@ var (
 		"ERROR_CODE_UNAVAILABLE":          9,
 		"ERROR_CODE_OVERLOADED":           10,
 		"ERROR_CODE_TIMEOUT":              11,
+		"ERROR_CODE_RESULT_LIMIT":         12,
 	}
 )
 
@@ -322,6 +333,113 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
 }
 
+// RefusalReason is the cause of an overloaded or unavailable error. docs/api.md describes
+// the values. Later releases may add more, so decide on a retry by the code.
+type RefusalReason int32
+
+const (
+	RefusalReason_REFUSAL_REASON_UNSPECIFIED RefusalReason = 0
+	// With ERROR_CODE_OVERLOADED.
+	RefusalReason_REFUSAL_REASON_SHARD_LIMIT    RefusalReason = 1
+	RefusalReason_REFUSAL_REASON_SHARD_BACKLOG  RefusalReason = 2
+	RefusalReason_REFUSAL_REASON_WORKER_LIMIT   RefusalReason = 3
+	RefusalReason_REFUSAL_REASON_SCAN_LIMIT     RefusalReason = 4
+	RefusalReason_REFUSAL_REASON_THROTTLED      RefusalReason = 5
+	RefusalReason_REFUSAL_REASON_FLUSH_RATE     RefusalReason = 6
+	RefusalReason_REFUSAL_REASON_SESSION_LIMIT  RefusalReason = 7
+	RefusalReason_REFUSAL_REASON_NODE_MEMORY    RefusalReason = 8
+	RefusalReason_REFUSAL_REASON_CLIENT_MEMORY  RefusalReason = 9
+	RefusalReason_REFUSAL_REASON_CLIENT_BACKLOG RefusalReason = 10
+	RefusalReason_REFUSAL_REASON_ABANDONED      RefusalReason = 20
+	// With ERROR_CODE_UNAVAILABLE.
+	RefusalReason_REFUSAL_REASON_NO_MAJORITY        RefusalReason = 11
+	RefusalReason_REFUSAL_REASON_COMMIT_STALLED     RefusalReason = 12
+	RefusalReason_REFUSAL_REASON_LEADER_CHANGE      RefusalReason = 13
+	RefusalReason_REFUSAL_REASON_NO_CLUSTER_TIME    RefusalReason = 14
+	RefusalReason_REFUSAL_REASON_READ_FAILED        RefusalReason = 15
+	RefusalReason_REFUSAL_REASON_NOT_JOINED         RefusalReason = 16
+	RefusalReason_REFUSAL_REASON_INCOMPLETE_REQUEST RefusalReason = 17
+	RefusalReason_REFUSAL_REASON_CONNECTION_FAILED  RefusalReason = 18
+	RefusalReason_REFUSAL_REASON_CLIENT_CLOSED      RefusalReason = 19
+)
+
+// Enum value maps for RefusalReason.
+var (
+	RefusalReason_name = map[int32]string{
+		0:  "REFUSAL_REASON_UNSPECIFIED",
+		1:  "REFUSAL_REASON_SHARD_LIMIT",
+		2:  "REFUSAL_REASON_SHARD_BACKLOG",
+		3:  "REFUSAL_REASON_WORKER_LIMIT",
+		4:  "REFUSAL_REASON_SCAN_LIMIT",
+		5:  "REFUSAL_REASON_THROTTLED",
+		6:  "REFUSAL_REASON_FLUSH_RATE",
+		7:  "REFUSAL_REASON_SESSION_LIMIT",
+		8:  "REFUSAL_REASON_NODE_MEMORY",
+		9:  "REFUSAL_REASON_CLIENT_MEMORY",
+		10: "REFUSAL_REASON_CLIENT_BACKLOG",
+		20: "REFUSAL_REASON_ABANDONED",
+		11: "REFUSAL_REASON_NO_MAJORITY",
+		12: "REFUSAL_REASON_COMMIT_STALLED",
+		13: "REFUSAL_REASON_LEADER_CHANGE",
+		14: "REFUSAL_REASON_NO_CLUSTER_TIME",
+		15: "REFUSAL_REASON_READ_FAILED",
+		16: "REFUSAL_REASON_NOT_JOINED",
+		17: "REFUSAL_REASON_INCOMPLETE_REQUEST",
+		18: "REFUSAL_REASON_CONNECTION_FAILED",
+		19: "REFUSAL_REASON_CLIENT_CLOSED",
+	}
+	RefusalReason_value = map[string]int32{
+		"REFUSAL_REASON_UNSPECIFIED":        0,
+		"REFUSAL_REASON_SHARD_LIMIT":        1,
+		"REFUSAL_REASON_SHARD_BACKLOG":      2,
+		"REFUSAL_REASON_WORKER_LIMIT":       3,
+		"REFUSAL_REASON_SCAN_LIMIT":         4,
+		"REFUSAL_REASON_THROTTLED":          5,
+		"REFUSAL_REASON_FLUSH_RATE":         6,
+		"REFUSAL_REASON_SESSION_LIMIT":      7,
+		"REFUSAL_REASON_NODE_MEMORY":        8,
+		"REFUSAL_REASON_CLIENT_MEMORY":      9,
+		"REFUSAL_REASON_CLIENT_BACKLOG":     10,
+		"REFUSAL_REASON_ABANDONED":          20,
+		"REFUSAL_REASON_NO_MAJORITY":        11,
+		"REFUSAL_REASON_COMMIT_STALLED":     12,
+		"REFUSAL_REASON_LEADER_CHANGE":      13,
+		"REFUSAL_REASON_NO_CLUSTER_TIME":    14,
+		"REFUSAL_REASON_READ_FAILED":        15,
+		"REFUSAL_REASON_NOT_JOINED":         16,
+		"REFUSAL_REASON_INCOMPLETE_REQUEST": 17,
+		"REFUSAL_REASON_CONNECTION_FAILED":  18,
+		"REFUSAL_REASON_CLIENT_CLOSED":      19,
+	}
+)
+
+func (x RefusalReason) Enum() *RefusalReason {
+	p := new(RefusalReason)
+	*p = x
+	return p
+}
+
+func (x RefusalReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RefusalReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_onelog_v1_kv_proto_enumTypes[5].Descriptor()
+}
+
+func (RefusalReason) Type() protoreflect.EnumType {
+	return &file_onelog_v1_kv_proto_enumTypes[5]
+}
+
+func (x RefusalReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RefusalReason.Descriptor instead.
+func (RefusalReason) EnumDescriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Type  OperationType          `protobuf:"varint,1,opt,name=type,proto3,enum=onelog.v1.OperationType" json:"type,omitempty"`
@@ -340,9 +458,11 @@ type Operation struct {
 	Min   *int64 `protobuf:"zigzag64,10,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max   *int64 `protobuf:"zigzag64,11,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	// For administrators, on a request's only operation: an unconditional put.
-	Imported      *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Imported *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
+	// 1 to 64 versions. Version 0 means absent.
+	ExpectedVersions []uint64 `protobuf:"fixed64,13,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -459,6 +579,13 @@ func (x *Operation) GetImported() *Imported {
 	return nil
 }
 
+func (x *Operation) GetExpectedVersions() []uint64 {
+	if x != nil {
+		return x.ExpectedVersions
+	}
+	return nil
+}
+
 // Imported makes a put restore a record that "onelog export" has read.
 type Imported struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +675,10 @@ type Session struct {
 	FirstUnanswered uint64 `protobuf:"varint,3,opt,name=first_unanswered,json=firstUnanswered,proto3" json:"first_unanswered,omitempty"`
 	// Unix milliseconds of cluster time, equal in every attempt, at most one
 	// hour ahead. Later attempts are refused.
-	ExpiresAtMs   uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The epoch of the shard's latest ShardTime, or 0. Equal in every attempt. After
+	// shard time was set back, a session needs it until that time is reached again.
+	TimeEpoch     uint64 `protobuf:"varint,5,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,20 +741,86 @@ func (x *Session) GetExpiresAtMs() uint64 {
 	return 0
 }
 
+func (x *Session) GetTimeEpoch() uint64 {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return 0
+}
+
+// ShardTime is what a client needs to build a session that a shard accepts.
+type ShardTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix milliseconds.
+	TimeMs        uint64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardTime) Reset() {
+	*x = ShardTime{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardTime) ProtoMessage() {}
+
+func (x *ShardTime) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardTime.ProtoReflect.Descriptor instead.
+func (*ShardTime) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardTime) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ShardTime) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Idempotency is a caller-chosen write identity, scoped to the partition key.
 type Idempotency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 256 bytes.
 	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// 0 means 24 hours.
-	RetentionMs   uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetentionMs uint64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// Another spelling of key, up to 256 bytes. If key has no stored result and this
+	// one has, the request is a repeat. HTTP uses it for the quoted form of a key.
+	AlternateKey []byte `protobuf:"bytes,3,opt,name=alternate_key,json=alternateKey,proto3" json:"alternate_key,omitempty"`
+	// Stores a new result under alternate_key instead of key.
+	StoreUnderAlternateKey bool `protobuf:"varint,4,opt,name=store_under_alternate_key,json=storeUnderAlternateKey,proto3" json:"store_under_alternate_key,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Idempotency) Reset() {
 	*x = Idempotency{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	mi := &file_onelog_v1_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +832,7 @@ func (x *Idempotency) String() string {
 func (*Idempotency) ProtoMessage() {}
 
 func (x *Idempotency) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	mi := &file_onelog_v1_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +845,7 @@ func (x *Idempotency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idempotency.ProtoReflect.Descriptor instead.
 func (*Idempotency) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{3}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Idempotency) GetKey() []byte {
@@ -666,22 +862,41 @@ func (x *Idempotency) GetRetentionMs() uint64 {
 	return 0
 }
 
+func (x *Idempotency) GetAlternateKey() []byte {
+	if x != nil {
+		return x.AlternateKey
+	}
+	return nil
+}
+
+func (x *Idempotency) GetStoreUnderAlternateKey() bool {
+	if x != nil {
+		return x.StoreUnderAlternateKey
+	}
+	return false
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must contain a complete partition key, such as "{acct:7}/hold/".
 	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// Returns only keys after this one: the last key of the previous page.
+	// Returns only keys after this one: the previous page's next_start_after if
+	// it has one, and else its last key.
 	StartAfter []byte `protobuf:"bytes,2,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
-	// Records per page, at most 10,000. 0 means 100. A page also ends at 4 MiB.
-	Limit         uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Consistency   Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=onelog.v1.Consistency" json:"consistency,omitempty"`
+	// Records per page, at most 10,000. 0 means 100. A page also ends at 4 MiB,
+	// and after many deleted or expired records.
+	Limit       uint32      `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=onelog.v1.Consistency" json:"consistency,omitempty"`
+	// Lets a page end before its first record. Without it, one request reads any
+	// number of deleted or expired records until it finds a live one.
+	AllowEmpty    bool `protobuf:"varint,5,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[4]
+	mi := &file_onelog_v1_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +908,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[4]
+	mi := &file_onelog_v1_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +921,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanRequest) GetPrefix() []byte {
@@ -737,6 +952,13 @@ func (x *ScanRequest) GetConsistency() Consistency {
 	return Consistency_CONSISTENCY_LINEARIZABLE
 }
 
+func (x *ScanRequest) GetAllowEmpty() bool {
+	if x != nil {
+		return x.AllowEmpty
+	}
+	return false
+}
+
 // Request is a scan, or 1 to 128 operations on one partition key that take
 // effect atomically. A request with only gets is a read.
 type Request struct {
@@ -752,14 +974,21 @@ type Request struct {
 	// Stream only, instead of all of the above but id: asks whether the node
 	// leads this shard. It is applied, without results, if a majority confirms
 	// that. It is never forwarded.
-	ProbeShardId  uint32 `protobuf:"varint,7,opt,name=probe_shard_id,json=probeShardId,proto3" json:"probe_shard_id,omitempty"`
+	ProbeShardId uint32 `protobuf:"varint,7,opt,name=probe_shard_id,json=probeShardId,proto3" json:"probe_shard_id,omitempty"`
+	// Stream only. If not 0, a request whose records or results may take more bytes
+	// than this and than 1 KiB, at 128 per result plus keys and values, is refused with
+	// ERROR_CODE_RESULT_LIMIT. A node sets it on the requests that it forwards.
+	MaxResultSize uint32 `protobuf:"varint,8,opt,name=max_result_size,json=maxResultSize,proto3" json:"max_result_size,omitempty"`
+	// Stream only. If not 0, the caller waits this long from when it sends the batch.
+	// A request that has not started by then is refused with REFUSAL_REASON_ABANDONED.
+	TimeoutMs     uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[5]
+	mi := &file_onelog_v1_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1000,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[5]
+	mi := &file_onelog_v1_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1013,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Request) GetId() uint64 {
@@ -836,19 +1065,42 @@ func (x *Request) GetProbeShardId() uint32 {
 	return 0
 }
 
+func (x *Request) GetMaxResultSize() uint32 {
+	if x != nil {
+		return x.MaxResultSize
+	}
+	return 0
+}
+
+func (x *Request) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=onelog.v1.ErrorCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// With ERROR_CODE_NOT_LEADER: the node of the leader, or 0 if unknown.
-	LeaderNodeId  uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// With ERROR_CODE_RESULT_LIMIT: a higher max_result_size, which is likely to suffice.
+	RequiredResultSize uint32 `protobuf:"varint,4,opt,name=required_result_size,json=requiredResultSize,proto3" json:"required_result_size,omitempty"`
+	// Set if this attempt changed nothing because of its session's expiry. Unless
+	// an earlier attempt had an unknown outcome, the write may be sent again with a
+	// new expires_at_ms and time_epoch.
+	ShardTime *ShardTime `protobuf:"bytes,5,opt,name=shard_time,json=shardTime,proto3" json:"shard_time,omitempty"`
+	// With ERROR_CODE_OVERLOADED and ERROR_CODE_UNAVAILABLE. With ERROR_CODE_TIMEOUT,
+	// the reason of the last failed attempt, if it had one.
+	Reason        RefusalReason `protobuf:"varint,6,opt,name=reason,proto3,enum=onelog.v1.RefusalReason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[6]
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1112,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[6]
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1125,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{6}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -897,6 +1149,27 @@ func (x *Error) GetLeaderNodeId() uint32 {
 	return 0
 }
 
+func (x *Error) GetRequiredResultSize() uint32 {
+	if x != nil {
+		return x.RequiredResultSize
+	}
+	return 0
+}
+
+func (x *Error) GetShardTime() *ShardTime {
+	if x != nil {
+		return x.ShardTime
+	}
+	return nil
+}
+
+func (x *Error) GetReason() RefusalReason {
+	if x != nil {
+		return x.Reason
+	}
+	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record's version after the operation. 0 means absent.
@@ -915,7 +1188,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1200,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1213,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -990,14 +1263,16 @@ type Response struct {
 	// Set when the outcome is not applied or unknown.
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// Scan only: another page may follow.
-	More          bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// Scan only: set if the page ends at a deleted or expired record, to its key.
+	NextStartAfter []byte `protobuf:"bytes,7,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1284,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1297,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1067,19 +1342,29 @@ func (x *Response) GetMore() bool {
 	return false
 }
 
+func (x *Response) GetNextStartAfter() []byte {
+	if x != nil {
+		return x.NextStartAfter
+	}
+	return nil
+}
+
 type RequestBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 16,384 requests with 65,536 operations in all.
 	Requests []*Request `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Answer ERROR_CODE_NOT_LEADER instead of forwarding.
 	DisableForwarding bool `protobuf:"varint,2,opt,name=disable_forwarding,json=disableForwarding,proto3" json:"disable_forwarding,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional: the sender's monotonic clock, with any origin. By how much later than
+	// the stream's fastest batch this one arrives counts against its timeouts.
+	SentAtMs      uint64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1376,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1389,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1121,6 +1406,13 @@ func (x *RequestBatch) GetDisableForwarding() bool {
 	return false
 }
 
+func (x *RequestBatch) GetSentAtMs() uint64 {
+	if x != nil {
+		return x.SentAtMs
+	}
+	return 0
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -1133,7 +1425,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1437,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1450,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1185,7 +1477,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1489,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1502,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1242,7 +1534,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1546,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1559,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -1332,7 +1624,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1636,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1649,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1409,7 +1701,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1713,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1726,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1497,7 +1789,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1801,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1814,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -1612,7 +1904,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1916,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1929,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -1671,7 +1963,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1975,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1988,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -1717,14 +2009,17 @@ type Routing struct {
 	ClusterTimeMs uint64 `protobuf:"varint,5,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// The node is not ready, so its routing may be old, and its cluster time may
 	// be its own clock alone. Prefer another node's answer.
-	Tentative     bool `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tentative   bool   `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	ClusterName string `protobuf:"bytes,7,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	// Every node serves the framed protocol of docs/formats.md on its client address.
+	ServesFramedProtocol bool `protobuf:"varint,8,opt,name=serves_framed_protocol,json=servesFramedProtocol,proto3" json:"serves_framed_protocol,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +2031,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +2044,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -1794,6 +2089,20 @@ func (x *Routing) GetTentative() bool {
 	return false
 }
 
+func (x *Routing) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
+func (x *Routing) GetServesFramedProtocol() bool {
+	if x != nil {
+		return x.ServesFramedProtocol
+	}
+	return false
+}
+
 type Routing_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1804,7 +2113,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2125,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2138,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -1856,7 +2165,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2177,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2190,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -1895,7 +2204,7 @@ var File_onelog_v1_kv_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xa7\x03\n" +
+	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xd4\x03\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.onelog.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1909,28 +2218,38 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x03min\x18\n" +
 	" \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\v \x01(\x12H\x01R\x03max\x88\x01\x01\x12/\n" +
-	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimportedB\x06\n" +
+	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimported\x12+\n" +
+	"\x11expected_versions\x18\r \x03(\x06R\x10expectedVersionsB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"\x93\x01\n" +
 	"\bImported\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x1b\n" +
 	"\timport_id\x18\x03 \x01(\x06R\bimportId\x12'\n" +
-	"\x0fversion_counter\x18\x04 \x01(\x04R\x0eversionCounter\"\x91\x01\n" +
+	"\x0fversion_counter\x18\x04 \x01(\x04R\x0eversionCounter\"\xb0\x01\n" +
 	"\aSession\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
 	"\x10first_unanswered\x18\x03 \x01(\x04R\x0ffirstUnanswered\x12\"\n" +
-	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\"B\n" +
+	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x1d\n" +
+	"\n" +
+	"time_epoch\x18\x05 \x01(\x04R\ttimeEpoch\":\n" +
+	"\tShardTime\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa2\x01\n" +
 	"\vIdempotency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\"\x96\x01\n" +
+	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12#\n" +
+	"\ralternate_key\x18\x03 \x01(\fR\falternateKey\x129\n" +
+	"\x19store_under_alternate_key\x18\x04 \x01(\bR\x16storeUnderAlternateKey\"\xb7\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1f\n" +
 	"\vstart_after\x18\x02 \x01(\fR\n" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\"\xc3\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12\x1f\n" +
+	"\vallow_empty\x18\x05 \x01(\bR\n" +
+	"allowEmpty\"\x8a\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -1940,27 +2259,37 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\asession\x18\x04 \x01(\v2\x12.onelog.v1.SessionR\asession\x128\n" +
 	"\vidempotency\x18\x05 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x128\n" +
 	"\vconsistency\x18\x06 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12$\n" +
-	"\x0eprobe_shard_id\x18\a \x01(\rR\fprobeShardId\"q\n" +
+	"\x0eprobe_shard_id\x18\a \x01(\rR\fprobeShardId\x12&\n" +
+	"\x0fmax_result_size\x18\b \x01(\rR\rmaxResultSize\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"\x8a\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.onelog.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"\x88\x01\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x120\n" +
+	"\x14required_result_size\x18\x04 \x01(\rR\x12requiredResultSize\x123\n" +
+	"\n" +
+	"shard_time\x18\x05 \x01(\v2\x14.onelog.v1.ShardTimeR\tshardTime\x120\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x18.onelog.v1.RefusalReasonR\x06reason\"\x88\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xd4\x01\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"\xfe\x01\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
 	"\aresults\x18\x03 \x03(\v2\x11.onelog.v1.ResultR\aresults\x12!\n" +
 	"\ffailed_index\x18\x04 \x01(\rR\vfailedIndex\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.onelog.v1.ErrorR\x05error\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04more\"m\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12(\n" +
+	"\x10next_start_after\x18\a \x01(\fR\x0enextStartAfter\"\x8b\x01\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
-	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\"^\n" +
+	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
+	"\n" +
+	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\"^\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"X\n" +
@@ -2009,7 +2338,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xcc\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x03\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2017,7 +2346,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.onelog.v1.Routing.NodeR\x05nodes\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.onelog.v1.Routing.ShardR\x06shards\x12&\n" +
 	"\x0fcluster_time_ms\x18\x05 \x01(\x04R\rclusterTimeMs\x12\x1c\n" +
-	"\ttentative\x18\x06 \x01(\bR\ttentative\x1a=\n" +
+	"\ttentative\x18\x06 \x01(\bR\ttentative\x12!\n" +
+	"\fcluster_name\x18\a \x01(\tR\vclusterName\x124\n" +
+	"\x16serves_framed_protocol\x18\b \x01(\bR\x14servesFramedProtocol\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x1a\"\n" +
@@ -2026,13 +2357,15 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x18\n" +
 	"\x14CONSISTENCY_FOLLOWER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_STALE\x10\x02*x\n" +
+	"\x11CONSISTENCY_STALE\x10\x02*\xb0\x01\n" +
 	"\tCondition\x12\x12\n" +
 	"\x0eCONDITION_NONE\x10\x00\x12\x14\n" +
 	"\x10CONDITION_ABSENT\x10\x01\x12\x15\n" +
 	"\x11CONDITION_PRESENT\x10\x02\x12\x15\n" +
 	"\x11CONDITION_VERSION\x10\x03\x12\x13\n" +
-	"\x0fCONDITION_VALUE\x10\x04*\x98\x01\n" +
+	"\x0fCONDITION_VALUE\x10\x04\x12\x18\n" +
+	"\x14CONDITION_VERSION_IN\x10\x05\x12\x1c\n" +
+	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\x98\x01\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -2044,7 +2377,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1c\n" +
 	"\x18OUTCOME_CONDITION_FAILED\x10\x02\x12\x17\n" +
 	"\x13OUTCOME_NOT_APPLIED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_UNKNOWN\x10\x04*\xdf\x02\n" +
+	"\x0fOUTCOME_UNKNOWN\x10\x04*\xfc\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ERROR_CODE_INVALID\x10\x01\x12\x18\n" +
@@ -2058,7 +2391,31 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\t\x12\x19\n" +
 	"\x15ERROR_CODE_OVERLOADED\x10\n" +
 	"\x12\x16\n" +
-	"\x12ERROR_CODE_TIMEOUT\x10\v2\x9c\x04\n" +
+	"\x12ERROR_CODE_TIMEOUT\x10\v\x12\x1b\n" +
+	"\x17ERROR_CODE_RESULT_LIMIT\x10\f*\xca\x05\n" +
+	"\rRefusalReason\x12\x1e\n" +
+	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aREFUSAL_REASON_SHARD_LIMIT\x10\x01\x12 \n" +
+	"\x1cREFUSAL_REASON_SHARD_BACKLOG\x10\x02\x12\x1f\n" +
+	"\x1bREFUSAL_REASON_WORKER_LIMIT\x10\x03\x12\x1d\n" +
+	"\x19REFUSAL_REASON_SCAN_LIMIT\x10\x04\x12\x1c\n" +
+	"\x18REFUSAL_REASON_THROTTLED\x10\x05\x12\x1d\n" +
+	"\x19REFUSAL_REASON_FLUSH_RATE\x10\x06\x12 \n" +
+	"\x1cREFUSAL_REASON_SESSION_LIMIT\x10\a\x12\x1e\n" +
+	"\x1aREFUSAL_REASON_NODE_MEMORY\x10\b\x12 \n" +
+	"\x1cREFUSAL_REASON_CLIENT_MEMORY\x10\t\x12!\n" +
+	"\x1dREFUSAL_REASON_CLIENT_BACKLOG\x10\n" +
+	"\x12\x1c\n" +
+	"\x18REFUSAL_REASON_ABANDONED\x10\x14\x12\x1e\n" +
+	"\x1aREFUSAL_REASON_NO_MAJORITY\x10\v\x12!\n" +
+	"\x1dREFUSAL_REASON_COMMIT_STALLED\x10\f\x12 \n" +
+	"\x1cREFUSAL_REASON_LEADER_CHANGE\x10\r\x12\"\n" +
+	"\x1eREFUSAL_REASON_NO_CLUSTER_TIME\x10\x0e\x12\x1e\n" +
+	"\x1aREFUSAL_REASON_READ_FAILED\x10\x0f\x12\x1d\n" +
+	"\x19REFUSAL_REASON_NOT_JOINED\x10\x10\x12%\n" +
+	"!REFUSAL_REASON_INCOMPLETE_REQUEST\x10\x11\x12$\n" +
+	" REFUSAL_REASON_CONNECTION_FAILED\x10\x12\x12 \n" +
+	"\x1cREFUSAL_REASON_CLIENT_CLOSED\x10\x132\x9c\x04\n" +
 	"\x02KV\x121\n" +
 	"\x03Get\x12\x15.onelog.v1.GetRequest\x1a\x13.onelog.v1.Response\x121\n" +
 	"\x03Put\x12\x15.onelog.v1.PutRequest\x1a\x13.onelog.v1.Response\x127\n" +
@@ -2083,91 +2440,95 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 	return file_onelog_v1_kv_proto_rawDescData
 }
 
-var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
 	(OperationType)(0),           // 2: onelog.v1.OperationType
 	(Outcome)(0),                 // 3: onelog.v1.Outcome
 	(ErrorCode)(0),               // 4: onelog.v1.ErrorCode
-	(*Operation)(nil),            // 5: onelog.v1.Operation
-	(*Imported)(nil),             // 6: onelog.v1.Imported
-	(*Session)(nil),              // 7: onelog.v1.Session
-	(*Idempotency)(nil),          // 8: onelog.v1.Idempotency
-	(*ScanRequest)(nil),          // 9: onelog.v1.ScanRequest
-	(*Request)(nil),              // 10: onelog.v1.Request
-	(*Error)(nil),                // 11: onelog.v1.Error
-	(*Result)(nil),               // 12: onelog.v1.Result
-	(*Response)(nil),             // 13: onelog.v1.Response
-	(*RequestBatch)(nil),         // 14: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 15: onelog.v1.ResponseBatch
-	(*GetRequest)(nil),           // 16: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 17: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 18: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 19: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 20: onelog.v1.CompareAndSetRequest
-	(*TransactRequest)(nil),      // 21: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 22: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 23: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 24: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 25: onelog.v1.Routing.Shard
+	(RefusalReason)(0),           // 5: onelog.v1.RefusalReason
+	(*Operation)(nil),            // 6: onelog.v1.Operation
+	(*Imported)(nil),             // 7: onelog.v1.Imported
+	(*Session)(nil),              // 8: onelog.v1.Session
+	(*ShardTime)(nil),            // 9: onelog.v1.ShardTime
+	(*Idempotency)(nil),          // 10: onelog.v1.Idempotency
+	(*ScanRequest)(nil),          // 11: onelog.v1.ScanRequest
+	(*Request)(nil),              // 12: onelog.v1.Request
+	(*Error)(nil),                // 13: onelog.v1.Error
+	(*Result)(nil),               // 14: onelog.v1.Result
+	(*Response)(nil),             // 15: onelog.v1.Response
+	(*RequestBatch)(nil),         // 16: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 17: onelog.v1.ResponseBatch
+	(*GetRequest)(nil),           // 18: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 19: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 20: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 21: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 22: onelog.v1.CompareAndSetRequest
+	(*TransactRequest)(nil),      // 23: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 24: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 25: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 26: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 27: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
 	1,  // 1: onelog.v1.Operation.condition:type_name -> onelog.v1.Condition
-	6,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
+	7,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
 	0,  // 3: onelog.v1.ScanRequest.consistency:type_name -> onelog.v1.Consistency
-	5,  // 4: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
-	9,  // 5: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
-	7,  // 6: onelog.v1.Request.session:type_name -> onelog.v1.Session
-	8,  // 7: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
+	6,  // 4: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
+	11, // 5: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
+	8,  // 6: onelog.v1.Request.session:type_name -> onelog.v1.Session
+	10, // 7: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
 	0,  // 8: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
 	4,  // 9: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
-	3,  // 10: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
-	12, // 11: onelog.v1.Response.results:type_name -> onelog.v1.Result
-	11, // 12: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	10, // 13: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	13, // 14: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	0,  // 15: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 16: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	8,  // 17: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	7,  // 18: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 19: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	8,  // 20: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	7,  // 21: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	8,  // 22: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	7,  // 23: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	8,  // 24: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	7,  // 25: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	5,  // 26: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	8,  // 27: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	7,  // 28: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	24, // 29: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	25, // 30: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	16, // 31: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	17, // 32: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	18, // 33: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	19, // 34: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	20, // 35: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	21, // 36: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	9,  // 37: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	14, // 38: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	22, // 39: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	13, // 40: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	13, // 41: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	13, // 42: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	13, // 43: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	13, // 44: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	13, // 45: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	13, // 46: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	15, // 47: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	23, // 48: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	40, // [40:49] is the sub-list for method output_type
-	31, // [31:40] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	9,  // 10: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
+	5,  // 11: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
+	3,  // 12: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
+	14, // 13: onelog.v1.Response.results:type_name -> onelog.v1.Result
+	13, // 14: onelog.v1.Response.error:type_name -> onelog.v1.Error
+	12, // 15: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	15, // 16: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	0,  // 17: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 18: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	10, // 19: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 20: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 21: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	10, // 22: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 23: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	10, // 24: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 25: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	10, // 26: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 27: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	6,  // 28: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	10, // 29: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 30: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	26, // 31: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	27, // 32: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	18, // 33: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	19, // 34: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	20, // 35: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	21, // 36: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	22, // 37: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	23, // 38: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	11, // 39: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	16, // 40: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	24, // 41: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	15, // 42: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	15, // 43: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	15, // 44: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	15, // 45: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	15, // 46: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	15, // 47: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	15, // 48: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	17, // 49: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	25, // 50: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	42, // [42:51] is the sub-list for method output_type
+	33, // [33:42] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -2176,8 +2537,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[14].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[15].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[16].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -2186,8 +2547,8 @@ func file_onelog_v1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   21,
+			NumEnums:      6,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,9 +30,12 @@ type Plan struct {
 	Topology *v1.Topology `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
 	// Pending moves by shard ID. A target replaces the shard's published
 	// placement once all its nodes are voters.
-	Targets       map[uint32]*v1.Placement `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Targets map[uint32]*v1.Placement `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By node ID, the requests per second at which that node was saturated as the
+	// leader of a copyset that is still spread. Format version 2.
+	SaturationRates map[uint32]uint64 `protobuf:"bytes,4,rep,name=saturation_rates,json=saturationRates,proto3" json:"saturation_rates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -82,6 +85,13 @@ func (x *Plan) GetTopology() *v1.Topology {
 func (x *Plan) GetTargets() map[uint32]*v1.Placement {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *Plan) GetSaturationRates() map[uint32]uint64 {
+	if x != nil {
+		return x.SaturationRates
 	}
 	return nil
 }
@@ -299,18 +309,66 @@ func (x *SetNodeAddressRequest) GetClientAddress() string {
 	return ""
 }
 
+type FenceStoresRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceStoresRequest) Reset() {
+	*x = FenceStoresRequest{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceStoresRequest) ProtoMessage() {}
+
+func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
+func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FenceStoresRequest) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
 var File_onelog_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bonelog/admin/v1/admin.proto\x12\x0fonelog.admin.v1\x1a\x19onelog/node/v1/node.proto\"\xf8\x01\n" +
+	"\x1bonelog/admin/v1/admin.proto\x12\x0fonelog.admin.v1\x1a\x19onelog/node/v1/node.proto\"\x93\x03\n" +
 	"\x04Plan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\btopology\x18\x02 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12<\n" +
-	"\atargets\x18\x03 \x03(\v2\".onelog.admin.v1.Plan.TargetsEntryR\atargets\x1aU\n" +
+	"\atargets\x18\x03 \x03(\v2\".onelog.admin.v1.Plan.TargetsEntryR\atargets\x12U\n" +
+	"\x10saturation_rates\x18\x04 \x03(\v2*.onelog.admin.v1.Plan.SaturationRatesEntryR\x0fsaturationRates\x1aU\n" +
 	"\fTargetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\"\x10\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\x1aB\n" +
+	"\x14SaturationRatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
 	"\x0eGetPlanRequest\"\x12\n" +
 	"\x10ReconcileRequest\"<\n" +
 	"\x0fAddNodesRequest\x12)\n" +
@@ -319,7 +377,9 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"W\n" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress2\xb2\x03\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\"1\n" +
+	"\x12FenceStoresRequest\x12\x1b\n" +
+	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds2\xfd\x03\n" +
 	"\x05Admin\x12A\n" +
 	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
 	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
@@ -327,7 +387,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"DrainNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12D\n" +
 	"\vRemoveNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12O\n" +
-	"\x0eSetNodeAddress\x12&.onelog.admin.v1.SetNodeAddressRequest\x1a\x15.onelog.admin.v1.PlanB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
+	"\x0eSetNodeAddress\x12&.onelog.admin.v1.SetNodeAddressRequest\x1a\x15.onelog.admin.v1.Plan\x12I\n" +
+	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.PlanB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
 
 var (
 	file_onelog_admin_v1_admin_proto_rawDescOnce sync.Once
@@ -341,7 +402,7 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                  // 0: onelog.admin.v1.Plan
 	(*GetPlanRequest)(nil),        // 1: onelog.admin.v1.GetPlanRequest
@@ -349,31 +410,36 @@ var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*AddNodesRequest)(nil),       // 3: onelog.admin.v1.AddNodesRequest
 	(*NodeSelection)(nil),         // 4: onelog.admin.v1.NodeSelection
 	(*SetNodeAddressRequest)(nil), // 5: onelog.admin.v1.SetNodeAddressRequest
-	nil,                           // 6: onelog.admin.v1.Plan.TargetsEntry
-	(*v1.Topology)(nil),           // 7: onelog.node.v1.Topology
-	(*v1.Placement)(nil),          // 8: onelog.node.v1.Placement
+	(*FenceStoresRequest)(nil),    // 6: onelog.admin.v1.FenceStoresRequest
+	nil,                           // 7: onelog.admin.v1.Plan.TargetsEntry
+	nil,                           // 8: onelog.admin.v1.Plan.SaturationRatesEntry
+	(*v1.Topology)(nil),           // 9: onelog.node.v1.Topology
+	(*v1.Placement)(nil),          // 10: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	7, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	6, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	8, // 2: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	1, // 3: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
-	2, // 4: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
-	3, // 5: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
-	4, // 6: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
-	4, // 7: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
-	5, // 8: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
-	0, // 9: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0, // 10: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0, // 11: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0, // 12: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0, // 13: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0, // 14: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	9, // [9:15] is the sub-list for method output_type
-	3, // [3:9] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9,  // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	7,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	8,  // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
+	10, // 3: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	1,  // 4: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
+	2,  // 5: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
+	3,  // 6: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
+	4,  // 7: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
+	4,  // 8: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
+	5,  // 9: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
+	6,  // 10: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
+	0,  // 11: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 12: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 13: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 14: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 15: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 16: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 17: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_onelog_admin_v1_admin_proto_init() }
@@ -387,7 +453,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Admin_DrainNodes_FullMethodName     = "/onelog.admin.v1.Admin/DrainNodes"
 	Admin_RemoveNodes_FullMethodName    = "/onelog.admin.v1.Admin/RemoveNodes"
 	Admin_SetNodeAddress_FullMethodName = "/onelog.admin.v1.Admin/SetNodeAddress"
+	Admin_FenceStores_FullMethodName    = "/onelog.admin.v1.Admin/FenceStores"
 )
 
 // AdminClient is the client API for Admin service.
@@ -47,6 +48,8 @@ type AdminClient interface {
 	RemoveNodes(ctx context.Context, in *NodeSelection, opts ...grpc.CallOption) (*Plan, error)
 	// SetNodeAddress points a node ID at another client address.
 	SetNodeAddress(ctx context.Context, in *SetNodeAddressRequest, opts ...grpc.CallOption) (*Plan, error)
+	// FenceStores adds to the topology's lost_store_ids.
+	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error)
 }
 
 type adminClient struct {
@@ -117,6 +120,16 @@ func (c *adminClient) SetNodeAddress(ctx context.Context, in *SetNodeAddressRequ
 	return out, nil
 }
 
+func (c *adminClient) FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Plan)
+	err := c.cc.Invoke(ctx, Admin_FenceStores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -137,6 +150,8 @@ type AdminServer interface {
 	RemoveNodes(context.Context, *NodeSelection) (*Plan, error)
 	// SetNodeAddress points a node ID at another client address.
 	SetNodeAddress(context.Context, *SetNodeAddressRequest) (*Plan, error)
+	// FenceStores adds to the topology's lost_store_ids.
+	FenceStores(context.Context, *FenceStoresRequest) (*Plan, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -164,6 +179,9 @@ func (UnimplementedAdminServer) RemoveNodes(context.Context, *NodeSelection) (*P
 }
 func (UnimplementedAdminServer) SetNodeAddress(context.Context, *SetNodeAddressRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNodeAddress not implemented")
+}
+func (UnimplementedAdminServer) FenceStores(context.Context, *FenceStoresRequest) (*Plan, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceStores not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -294,6 +312,24 @@ func _Admin_SetNodeAddress_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FenceStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FenceStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FenceStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FenceStores(ctx, req.(*FenceStoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -324,6 +360,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetNodeAddress",
 			Handler:    _Admin_SetNodeAddress_Handler,
+		},
+		{
+			MethodName: "FenceStores",
+			Handler:    _Admin_FenceStores_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -139,6 +139,8 @@ const (
 	// Refused until the learner has caught up.
 	ChangeMembershipRequest_ACTION_PROMOTE ChangeMembershipRequest_Action = 2
 	// Refused for the leader, and if the live voters would not be a majority.
+	// A voter becomes a placeholder if the quorum would otherwise fall below a
+	// majority of the shard's placement. Node ID 0 removes a placeholder.
 	ChangeMembershipRequest_ACTION_REMOVE ChangeMembershipRequest_Action = 3
 )
 
@@ -182,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Empty struct {
@@ -317,9 +319,14 @@ func (x *NodeDescriptor) GetState() NodeDescriptor_State {
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The preferred leader comes first.
-	NodeIds       []uint32 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeIds []uint32 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The data shards on these nodes have one preferred leader, and choose the same
+	// successor. Format version 2.
+	IsConcentrated bool `protobuf:"varint,2,opt,name=is_concentrated,json=isConcentrated,proto3" json:"is_concentrated,omitempty"`
+	// The preferred leader was chosen by request rate, so uneven leader counts do not move it. Format version 2.
+	IsLeaderPinned bool `protobuf:"varint,3,opt,name=is_leader_pinned,json=isLeaderPinned,proto3" json:"is_leader_pinned,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -359,6 +366,20 @@ func (x *Placement) GetNodeIds() []uint32 {
 	return nil
 }
 
+func (x *Placement) GetIsConcentrated() bool {
+	if x != nil {
+		return x.IsConcentrated
+	}
+	return false
+}
+
+func (x *Placement) GetIsLeaderPinned() bool {
+	if x != nil {
+		return x.IsLeaderPinned
+	}
+	return false
+}
+
 // Topology is the desired state of the cluster. The metadata group holds it,
 // and every node keeps a durable copy.
 type Topology struct {
@@ -373,7 +394,14 @@ type Topology struct {
 	Shards     []*Placement `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	NextNodeId uint32       `protobuf:"varint,7,opt,name=next_node_id,json=nextNodeId,proto3" json:"next_node_id,omitempty"`
 	// Absent unless restore created the cluster.
-	Restore       *Restore `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *Restore `protobuf:"bytes,8,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The format version that nodes may write. 0 means 1.
+	FormatVersion uint32 `protobuf:"varint,9,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The format version for which nodes mark their data directories, if it is
+	// above format_version. It becomes format_version once all nodes have stored it.
+	ReservedFormatVersion uint32 `protobuf:"varint,10,opt,name=reserved_format_version,json=reservedFormatVersion,proto3" json:"reserved_format_version,omitempty"`
+	// Stores that recover declared lost. They must never serve again.
+	LostStoreIds  []uint64 `protobuf:"fixed64,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +492,27 @@ func (x *Topology) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Topology) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetReservedFormatVersion() uint32 {
+	if x != nil {
+		return x.ReservedFormatVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetLostStoreIds() []uint64 {
+	if x != nil {
+		return x.LostStoreIds
+	}
+	return nil
+}
+
 // Restore holds what a repeated restore needs to install the same snapshots.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -520,11 +569,12 @@ func (x *Restore) GetVersionGap() uint64 {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Learner       bool                   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// 0 for a placeholder: a removed voter that still counts toward the quorum's size.
+	NodeId        uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	StoreId       uint64 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Learner       bool   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,7 +715,12 @@ type AppliedState struct {
 	// A tombstone: replica_id and all lower IDs were erased from this store.
 	Erased bool `protobuf:"varint,8,opt,name=erased,proto3" json:"erased,omitempty"`
 	// Absent while any version up to last_version may be that of an absent key.
-	ImportFence   *ImportFence `protobuf:"bytes,9,opt,name=import_fence,json=importFence,proto3" json:"import_fence,omitempty"`
+	ImportFence *ImportFence `protobuf:"bytes,9,opt,name=import_fence,json=importFence,proto3" json:"import_fence,omitempty"`
+	// shard_time_ms minus the retention time, by which idempotency
+	// records expire. Format version 2.
+	RetentionLagMs int64 `protobuf:"zigzag64,10,opt,name=retention_lag_ms,json=retentionLagMs,proto3" json:"retention_lag_ms,omitempty"`
+	// Ordered by descending time_ms, all above shard_time_ms. Format version 2.
+	Rewinds       []*Rewind `protobuf:"bytes,11,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +818,74 @@ func (x *AppliedState) GetImportFence() *ImportFence {
 	return nil
 }
 
+func (x *AppliedState) GetRetentionLagMs() int64 {
+	if x != nil {
+		return x.RetentionLagMs
+	}
+	return 0
+}
+
+func (x *AppliedState) GetRewinds() []*Rewind {
+	if x != nil {
+		return x.Rewinds
+	}
+	return nil
+}
+
+// Rewind records that shard time was set back. A record stays expired if its
+// version is at most last_version and it expires by time_ms.
+type Rewind struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        uint64                 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	LastVersion   uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rewind) Reset() {
+	*x = Rewind{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rewind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rewind) ProtoMessage() {}
+
+func (x *Rewind) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
+func (*Rewind) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Rewind) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Rewind) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
 // ImportFence decides whether an imported record may keep its version.
 type ImportFence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -776,7 +899,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +911,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +924,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -831,7 +954,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +966,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +979,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -897,7 +1020,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1032,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1045,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -963,14 +1086,20 @@ type ReplicaStatus struct {
 	// Leader only: a change is proposed, or a majority has not stored its commit.
 	IsChangingMembership bool `protobuf:"varint,19,opt,name=is_changing_membership,json=isChangingMembership,proto3" json:"is_changing_membership,omitempty"`
 	// How far the replica's shard time is ahead of the node's cluster time.
-	TimeAheadMs   uint64 `protobuf:"varint,20,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
+	TimeAheadMs uint64 `protobuf:"varint,20,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
+	// The term of the entry at last_index.
+	LastTerm uint64 `protobuf:"varint,21,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// Why the replica does not vote yet: its disk may be old, and too few voters answer.
+	WaitReason string `protobuf:"bytes,25,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// Why the replica has stopped: the shard's replicas have committed different entries.
+	Divergence    string `protobuf:"bytes,26,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1111,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1124,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -1138,6 +1267,27 @@ func (x *ReplicaStatus) GetTimeAheadMs() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetDivergence() string {
+	if x != nil {
+		return x.Divergence
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State NodeStatus_State       `protobuf:"varint,1,opt,name=state,proto3,enum=onelog.node.v1.NodeStatus_State" json:"state,omitempty"`
@@ -1158,14 +1308,23 @@ type NodeStatus struct {
 	TableBytes      uint64   `protobuf:"varint,12,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	MemtableBytes   uint64   `protobuf:"varint,13,opt,name=memtable_bytes,json=memtableBytes,proto3" json:"memtable_bytes,omitempty"`
 	// Monotonic since the process started, by name: see internal/node/status.go.
-	Counters      map[string]uint64 `protobuf:"bytes,14,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Counters map[string]uint64 `protobuf:"bytes,14,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The highest format version that the node's release supports. 0 means 1.
+	MaxFormatVersion uint32 `protobuf:"varint,15,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	// Unix milliseconds. cluster_time_ms is 0 while the node does not know it.
+	WallClockMs   int64  `protobuf:"varint,16,opt,name=wall_clock_ms,json=wallClockMs,proto3" json:"wall_clock_ms,omitempty"`
+	ClusterTimeMs uint64 `protobuf:"varint,17,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// Absent without an open store.
+	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
+	// Why the node counts as slower than its peers, and therefore yields its leaderships.
+	SlowReason    string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1336,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1349,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -1291,6 +1450,153 @@ func (x *NodeStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *NodeStatus) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWallClockMs() int64 {
+	if x != nil {
+		return x.WallClockMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClusterTimeMs() uint64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetSlowReason() string {
+	if x != nil {
+		return x.SlowReason
+	}
+	return ""
+}
+
+// Load holds counters since the store was opened. The increase of a busy time,
+// divided by that of elapsed_ns, is the utilization of that resource.
+type Load struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ElapsedNs uint64                 `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	// For each worker, the time in which its loop did not wait.
+	WorkerBusyNs []uint64 `protobuf:"varint,2,rep,packed,name=worker_busy_ns,json=workerBusyNs,proto3" json:"worker_busy_ns,omitempty"`
+	// The mean over the engine readers, plus that over the scanners.
+	ReaderBusyNs uint64 `protobuf:"varint,3,opt,name=reader_busy_ns,json=readerBusyNs,proto3" json:"reader_busy_ns,omitempty"`
+	// The process's CPU time, divided by the number of cores that it may use.
+	CoreBusyNs uint64 `protobuf:"varint,4,opt,name=core_busy_ns,json=coreBusyNs,proto3" json:"core_busy_ns,omitempty"`
+	// Requests that were answered without an error.
+	RequestCount uint64 `protobuf:"varint,5,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// Not a counter. 0, unless requests keep waiting for the node's own work. It is
+	// then the requests per second since that began, and at least 1.
+	SaturationRate uint64 `protobuf:"varint,6,opt,name=saturation_rate,json=saturationRate,proto3" json:"saturation_rate,omitempty"`
+	// The mean time, since the boot, in which the cores that the process may run on
+	// were not idle, whoever used them. 0 if it is unknown.
+	MachineBusyNs uint64 `protobuf:"varint,7,opt,name=machine_busy_ns,json=machineBusyNs,proto3" json:"machine_busy_ns,omitempty"`
+	// Set if table reads limit saturation_rate. That rate then depends on the
+	// contents of the caches, and is no measure of the node's capacity.
+	IsReadBound   bool `protobuf:"varint,8,opt,name=is_read_bound,json=isReadBound,proto3" json:"is_read_bound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Load) GetElapsedNs() uint64 {
+	if x != nil {
+		return x.ElapsedNs
+	}
+	return 0
+}
+
+func (x *Load) GetWorkerBusyNs() []uint64 {
+	if x != nil {
+		return x.WorkerBusyNs
+	}
+	return nil
+}
+
+func (x *Load) GetReaderBusyNs() uint64 {
+	if x != nil {
+		return x.ReaderBusyNs
+	}
+	return 0
+}
+
+func (x *Load) GetCoreBusyNs() uint64 {
+	if x != nil {
+		return x.CoreBusyNs
+	}
+	return 0
+}
+
+func (x *Load) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *Load) GetSaturationRate() uint64 {
+	if x != nil {
+		return x.SaturationRate
+	}
+	return 0
+}
+
+func (x *Load) GetMachineBusyNs() uint64 {
+	if x != nil {
+		return x.MachineBusyNs
+	}
+	return 0
+}
+
+func (x *Load) GetIsReadBound() bool {
+	if x != nil {
+		return x.IsReadBound
+	}
+	return false
+}
+
 type JoinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Topology *Topology              `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
@@ -1305,7 +1611,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1623,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1636,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -1369,7 +1675,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1687,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1700,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -1442,7 +1748,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1760,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1773,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -1488,7 +1794,7 @@ type EraseReplicaRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// Proof of removal: a committed membership whose next_replica_id is above
-	// the local replica's ID and that does not contain it.
+	// the local replica's ID and that contains it at most as a placeholder.
 	Membership    *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
 	ClusterId     uint64      `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1497,7 +1803,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1815,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1828,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -1555,7 +1861,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1873,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1886,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -1590,11 +1896,63 @@ func (x *EraseStoreRequest) GetStoreId() uint64 {
 	return 0
 }
 
+type TrustDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ShardIds      []uint32               `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustDiskRequest) Reset() {
+	*x = TrustDiskRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustDiskRequest) ProtoMessage() {}
+
+func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
+func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TrustDiskRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *TrustDiskRequest) GetShardIds() []uint32 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
 type ShardRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// ReadShard only: streams the local replica's applied state, which may be
-	// stale. It needs no leader and no majority.
+	// ReadShard only: streams the local replica's state after its last log entry,
+	// which may be stale or uncommitted. It needs no leader and no majority.
 	Local         bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1602,7 +1960,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1972,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1985,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -1652,14 +2010,17 @@ type SnapshotTarget struct {
 	ReplicaId uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Lets the snapshot create a voter, whose replica ID the store never held.
 	// Only restore and the recovery of a lost majority set it.
-	Bootstrap     bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	Bootstrap bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	// Replicas that the receiver may read instead, and the lowest index that is of use.
+	Sources       []*Member `protobuf:"bytes,6,rep,name=sources,proto3" json:"sources,omitempty"`
+	MinIndex      uint64    `protobuf:"varint,7,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +2032,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +2045,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -1722,6 +2083,195 @@ func (x *SnapshotTarget) GetBootstrap() bool {
 	return false
 }
 
+func (x *SnapshotTarget) GetSources() []*Member {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *SnapshotTarget) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+type InstallProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver reads one of the sources. It repeats this message while it makes progress.
+	IsPulling     bool `protobuf:"varint,1,opt,name=is_pulling,json=isPulling,proto3" json:"is_pulling,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallProgress) Reset() {
+	*x = InstallProgress{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallProgress) ProtoMessage() {}
+
+func (x *InstallProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
+func (*InstallProgress) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *InstallProgress) GetIsPulling() bool {
+	if x != nil {
+		return x.IsPulling
+	}
+	return false
+}
+
+type ReplicaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ShardId       uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaRequest) Reset() {
+	*x = ReplicaRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaRequest) ProtoMessage() {}
+
+func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
+func (*ReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReplicaRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ReplicaRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ReplicaRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type EntryBatch struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Consecutive entries, in the encoding of package wire.
+	Entries []byte `protobuf:"bytes,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// XXH64 of entries, with first_index as the seed.
+	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryBatch) Reset() {
+	*x = EntryBatch{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryBatch) ProtoMessage() {}
+
+func (x *EntryBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
+func (*EntryBatch) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EntryBatch) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *EntryBatch) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *EntryBatch) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // A snapshot is one chunk with the state, chunks with records, and one chunk
 // with last set. Package snapshot reads and writes it.
 type SnapshotChunk struct {
@@ -1738,7 +2288,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +2300,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +2313,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -1811,7 +2361,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2373,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2386,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -1864,7 +2414,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2426,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2439,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -1931,9 +2481,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x0e\n" +
 	"\n" +
-	"STATE_DEAD\x10\x02\"&\n" +
+	"STATE_DEAD\x10\x02\"y\n" +
 	"\tPlacement\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\xc9\x02\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
+	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xce\x03\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1944,7 +2496,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x19.onelog.node.v1.PlacementR\x06shards\x12 \n" +
 	"\fnext_node_id\x18\a \x01(\rR\n" +
 	"nextNodeId\x121\n" +
-	"\arestore\x18\b \x01(\v2\x17.onelog.node.v1.RestoreR\arestore\"S\n" +
+	"\arestore\x18\b \x01(\v2\x17.onelog.node.v1.RestoreR\arestore\x12%\n" +
+	"\x0eformat_version\x18\t \x01(\rR\rformatVersion\x126\n" +
+	"\x17reserved_format_version\x18\n" +
+	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
+	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\"S\n" +
 	"\aRestore\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1f\n" +
 	"\vversion_gap\x18\x02 \x01(\x04R\n" +
@@ -1959,7 +2515,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
-	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xce\x02\n" +
+	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xaa\x03\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -1972,7 +2528,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x12\x16\n" +
 	"\x06erased\x18\b \x01(\bR\x06erased\x12>\n" +
-	"\fimport_fence\x18\t \x01(\v2\x1b.onelog.node.v1.ImportFenceR\vimportFence\"D\n" +
+	"\fimport_fence\x18\t \x01(\v2\x1b.onelog.node.v1.ImportFenceR\vimportFence\x12(\n" +
+	"\x10retention_lag_ms\x18\n" +
+	" \x01(\x12R\x0eretentionLagMs\x120\n" +
+	"\arewinds\x18\v \x03(\v2\x16.onelog.node.v1.RewindR\arewinds\"D\n" +
+	"\x06Rewind\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"D\n" +
 	"\vImportFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\timport_id\x18\x02 \x01(\x06R\bimportId\"\x80\x01\n" +
@@ -1983,7 +2545,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xf9\x05\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xd7\x06\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -2011,7 +2573,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x17recovered_flushed_index\x18\x11 \x01(\x04R\x15recoveredFlushedIndex\x120\n" +
 	"\x14replayed_entry_count\x18\x12 \x01(\x04R\x12replayedEntryCount\x124\n" +
 	"\x16is_changing_membership\x18\x13 \x01(\bR\x14isChangingMembership\x12\"\n" +
-	"\rtime_ahead_ms\x18\x14 \x01(\x04R\vtimeAheadMs\"\xee\x05\n" +
+	"\rtime_ahead_ms\x18\x14 \x01(\x04R\vtimeAheadMs\x12\x1b\n" +
+	"\tlast_term\x18\x15 \x01(\x04R\blastTerm\x12\x1f\n" +
+	"\vwait_reason\x18\x19 \x01(\tR\n" +
+	"waitReason\x12\x1e\n" +
+	"\n" +
+	"divergence\x18\x1a \x01(\tR\n" +
+	"divergence\"\xb3\a\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -2030,7 +2598,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vtable_bytes\x18\f \x01(\x04R\n" +
 	"tableBytes\x12%\n" +
 	"\x0ememtable_bytes\x18\r \x01(\x04R\rmemtableBytes\x12D\n" +
-	"\bcounters\x18\x0e \x03(\v2(.onelog.node.v1.NodeStatus.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\x0e \x03(\v2(.onelog.node.v1.NodeStatus.CountersEntryR\bcounters\x12,\n" +
+	"\x12max_format_version\x18\x0f \x01(\rR\x10maxFormatVersion\x12\"\n" +
+	"\rwall_clock_ms\x18\x10 \x01(\x03R\vwallClockMs\x12&\n" +
+	"\x0fcluster_time_ms\x18\x11 \x01(\x04R\rclusterTimeMs\x12(\n" +
+	"\x04load\x18\x12 \x01(\v2\x14.onelog.node.v1.LoadR\x04load\x12\x1f\n" +
+	"\vslow_reason\x18\x1e \x01(\tR\n" +
+	"slowReason\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
@@ -2039,7 +2613,18 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x03\x12\x12\n" +
-	"\x0eSTATE_STOPPING\x10\x04\"z\n" +
+	"\x0eSTATE_STOPPING\x10\x04\"\xad\x02\n" +
+	"\x04Load\x12\x1d\n" +
+	"\n" +
+	"elapsed_ns\x18\x01 \x01(\x04R\telapsedNs\x12$\n" +
+	"\x0eworker_busy_ns\x18\x02 \x03(\x04R\fworkerBusyNs\x12$\n" +
+	"\x0ereader_busy_ns\x18\x03 \x01(\x04R\freaderBusyNs\x12 \n" +
+	"\fcore_busy_ns\x18\x04 \x01(\x04R\n" +
+	"coreBusyNs\x12#\n" +
+	"\rrequest_count\x18\x05 \x01(\x04R\frequestCount\x12'\n" +
+	"\x0fsaturation_rate\x18\x06 \x01(\x04R\x0esaturationRate\x12&\n" +
+	"\x0fmachine_busy_ns\x18\a \x01(\x04R\rmachineBusyNs\x12\"\n" +
+	"\ris_read_bound\x18\b \x01(\bR\visReadBound\"z\n" +
 	"\vJoinRequest\x124\n" +
 	"\btopology\x18\x01 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1c\n" +
@@ -2066,10 +2651,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\".\n" +
 	"\x11EraseStoreRequest\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"?\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"J\n" +
+	"\x10TrustDiskRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
+	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\"?\n" +
 	"\fShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"\xa2\x01\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\"\xf1\x01\n" +
 	"\x0eSnapshotTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -2077,7 +2665,25 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bshard_id\x18\x03 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12\x1c\n" +
-	"\tbootstrap\x18\x05 \x01(\bR\tbootstrap\"\xc5\x01\n" +
+	"\tbootstrap\x18\x05 \x01(\bR\tbootstrap\x120\n" +
+	"\asources\x18\x06 \x03(\v2\x16.onelog.node.v1.MemberR\asources\x12\x1b\n" +
+	"\tmin_index\x18\a \x01(\x04R\bminIndex\"0\n" +
+	"\x0fInstallProgress\x12\x1d\n" +
+	"\n" +
+	"is_pulling\x18\x01 \x01(\bR\tisPulling\"\x7f\n" +
+	"\x0eReplicaRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"c\n" +
+	"\n" +
+	"EntryBatch\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\fR\aentries\x12\x1a\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\"\xc5\x01\n" +
 	"\rSnapshotChunk\x126\n" +
 	"\x06target\x18\x01 \x01(\v2\x1e.onelog.node.v1.SnapshotTargetR\x06target\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.onelog.node.v1.AppliedStateR\x05state\x12\x18\n" +
@@ -2090,9 +2696,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\x81\a\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf2\t\n" +
 	"\x04Node\x12I\n" +
-	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12:\n" +
+	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
+	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
 	"\x04Join\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12>\n" +
 	"\vSetTopology\x12\x18.onelog.node.v1.Topology\x1a\x15.onelog.node.v1.Empty\x12>\n" +
 	"\vGetTopology\x12\x15.onelog.node.v1.Empty\x1a\x18.onelog.node.v1.Topology\x12W\n" +
@@ -2100,11 +2707,15 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x12TransferLeadership\x12).onelog.node.v1.TransferLeadershipRequest\x1a\x15.onelog.node.v1.Empty\x12J\n" +
 	"\fEraseReplica\x12#.onelog.node.v1.EraseReplicaRequest\x1a\x15.onelog.node.v1.Empty\x12F\n" +
 	"\n" +
-	"EraseStore\x12!.onelog.node.v1.EraseStoreRequest\x1a\x15.onelog.node.v1.Empty\x12K\n" +
-	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x15.onelog.node.v1.Empty(\x010\x01\x12J\n" +
+	"EraseStore\x12!.onelog.node.v1.EraseStoreRequest\x1a\x15.onelog.node.v1.Empty\x12D\n" +
+	"\tTrustDisk\x12 .onelog.node.v1.TrustDiskRequest\x1a\x15.onelog.node.v1.Empty\x12U\n" +
+	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
+	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12K\n" +
+	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12J\n" +
 	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12G\n" +
 	"\rStartChecksum\x12\x1c.onelog.node.v1.ShardRequest\x1a\x18.onelog.node.v1.Checksum\x12K\n" +
-	"\vGetChecksum\x12\".onelog.node.v1.GetChecksumRequest\x1a\x18.onelog.node.v1.ChecksumB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
+	"\vGetChecksum\x12\".onelog.node.v1.GetChecksumRequest\x1a\x18.onelog.node.v1.Checksum\x12?\n" +
+	"\x0fAcceptWallClock\x12\x15.onelog.node.v1.Empty\x1a\x15.onelog.node.v1.EmptyB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
 
 var (
 	file_onelog_node_v1_node_proto_rawDescOnce sync.Once
@@ -2119,7 +2730,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -2132,22 +2743,28 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*Member)(nil),                      // 8: onelog.node.v1.Member
 	(*Membership)(nil),                  // 9: onelog.node.v1.Membership
 	(*AppliedState)(nil),                // 10: onelog.node.v1.AppliedState
-	(*ImportFence)(nil),                 // 11: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 12: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 13: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 14: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 15: onelog.node.v1.NodeStatus
-	(*JoinRequest)(nil),                 // 16: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 17: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 18: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 19: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 20: onelog.node.v1.EraseStoreRequest
-	(*ShardRequest)(nil),                // 21: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 22: onelog.node.v1.SnapshotTarget
-	(*SnapshotChunk)(nil),               // 23: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 24: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 25: onelog.node.v1.Checksum
-	nil,                                 // 26: onelog.node.v1.NodeStatus.CountersEntry
+	(*Rewind)(nil),                      // 11: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 12: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 13: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 14: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 15: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 16: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 17: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 18: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 19: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 20: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 21: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 22: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 23: onelog.node.v1.TrustDiskRequest
+	(*ShardRequest)(nil),                // 24: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 25: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 26: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 27: onelog.node.v1.ReplicaRequest
+	(*EntryBatch)(nil),                  // 28: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 29: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 30: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 31: onelog.node.v1.Checksum
+	nil,                                 // 32: onelog.node.v1.NodeStatus.CountersEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -2156,46 +2773,59 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	7,  // 3: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	8,  // 4: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
 	9,  // 5: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	11, // 6: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	9,  // 7: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 8: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 9: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	14, // 10: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	26, // 11: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	6,  // 12: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 13: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	9,  // 14: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	22, // 15: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	10, // 16: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	13, // 17: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	16, // 18: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	6,  // 19: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 20: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	17, // 21: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	18, // 22: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	19, // 23: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	20, // 24: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	23, // 25: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	21, // 26: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	21, // 27: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	24, // 28: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	15, // 29: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 30: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 31: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	6,  // 32: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	9,  // 33: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 34: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 35: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 36: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 37: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.Empty
-	23, // 38: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	25, // 39: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	25, // 40: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	29, // [29:41] is the sub-list for method output_type
-	17, // [17:29] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 6: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	11, // 7: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	9,  // 8: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 9: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 10: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	15, // 11: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	32, // 12: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	17, // 13: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	6,  // 14: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 15: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	9,  // 16: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	8,  // 17: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	25, // 18: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	10, // 19: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	14, // 20: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	18, // 21: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	18, // 22: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	6,  // 23: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 24: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	19, // 25: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	20, // 26: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	21, // 27: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	22, // 28: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	23, // 29: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	29, // 30: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	27, // 31: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	27, // 32: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	24, // 33: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	24, // 34: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	30, // 35: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 36: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	16, // 37: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 38: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 39: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 40: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	6,  // 41: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	9,  // 42: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 43: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 44: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 45: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 46: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	26, // 47: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	29, // 48: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	28, // 49: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	29, // 50: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	31, // 51: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	31, // 52: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 53: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	37, // [37:54] is the sub-list for method output_type
+	20, // [20:37] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -2209,7 +2839,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Node_GetStatus_FullMethodName          = "/onelog.node.v1.Node/GetStatus"
+	Node_PrepareJoin_FullMethodName        = "/onelog.node.v1.Node/PrepareJoin"
 	Node_Join_FullMethodName               = "/onelog.node.v1.Node/Join"
 	Node_SetTopology_FullMethodName        = "/onelog.node.v1.Node/SetTopology"
 	Node_GetTopology_FullMethodName        = "/onelog.node.v1.Node/GetTopology"
@@ -27,10 +28,14 @@ const (
 	Node_TransferLeadership_FullMethodName = "/onelog.node.v1.Node/TransferLeadership"
 	Node_EraseReplica_FullMethodName       = "/onelog.node.v1.Node/EraseReplica"
 	Node_EraseStore_FullMethodName         = "/onelog.node.v1.Node/EraseStore"
+	Node_TrustDisk_FullMethodName          = "/onelog.node.v1.Node/TrustDisk"
 	Node_InstallSnapshot_FullMethodName    = "/onelog.node.v1.Node/InstallSnapshot"
+	Node_ReadReplica_FullMethodName        = "/onelog.node.v1.Node/ReadReplica"
+	Node_ReadLogTail_FullMethodName        = "/onelog.node.v1.Node/ReadLogTail"
 	Node_ReadShard_FullMethodName          = "/onelog.node.v1.Node/ReadShard"
 	Node_StartChecksum_FullMethodName      = "/onelog.node.v1.Node/StartChecksum"
 	Node_GetChecksum_FullMethodName        = "/onelog.node.v1.Node/GetChecksum"
+	Node_AcceptWallClock_FullMethodName    = "/onelog.node.v1.Node/AcceptWallClock"
 )
 
 // NodeClient is the client API for Node service.
@@ -42,6 +47,9 @@ const (
 // safe when it is delayed or comes from a deposed controller.
 type NodeClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// PrepareJoin makes an empty node store the request, and so keep its store ID
+	// across restarts. A later Join to that cluster executes the stored request.
+	PrepareJoin(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Join makes an empty node a member of a cluster, with a new store.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Empty, error)
 	// SetTopology durably replaces the node's topology if the version is higher.
@@ -56,9 +64,16 @@ type NodeClient interface {
 	// EraseStore makes a damaged node empty. The caller has seen the removal of
 	// all its replicas commit.
 	EraseStore(ctx context.Context, in *EraseStoreRequest, opts ...grpc.CallOption) (*Empty, error)
-	// InstallSnapshot: the sender sends a chunk with only the target, waits for
-	// one Empty (admission), sends the snapshot, and waits for the end of the stream.
-	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, Empty], error)
+	// TrustDisk lets the replicas with a wait_reason vote without evidence that the
+	// disk is current. If it is old, acknowledged writes may be lost.
+	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*Empty, error)
+	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
+	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
+	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, InstallProgress], error)
+	// ReadReplica streams a snapshot of a replica, once that has applied the index.
+	ReadReplica(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
+	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
+	ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
 	// StartChecksum commits an entry at which every replica checksums its state.
@@ -66,6 +81,9 @@ type NodeClient interface {
 	StartChecksum(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*Checksum, error)
 	// GetChecksum waits for the local replica's checksum at an index.
 	GetChecksum(ctx context.Context, in *GetChecksumRequest, opts ...grpc.CallOption) (*Checksum, error)
+	// AcceptWallClock steps the node's steady clock to its wall clock. Cluster time
+	// follows if a majority of the nodes does so within 2 seconds.
+	AcceptWallClock(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type nodeClient struct {
@@ -80,6 +98,16 @@ func (c *nodeClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStatus)
 	err := c.cc.Invoke(ctx, Node_GetStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeClient) PrepareJoin(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_PrepareJoin_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,22 +184,70 @@ func (c *nodeClient) EraseStore(ctx context.Context, in *EraseStoreRequest, opts
 	return out, nil
 }
 
-func (c *nodeClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, Empty], error) {
+func (c *nodeClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_TrustDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, InstallProgress], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[0], Node_InstallSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[SnapshotChunk, Empty]{ClientStream: stream}
+	x := &grpc.GenericClientStream[SnapshotChunk, InstallProgress]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_InstallSnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, Empty]
+type Node_InstallSnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, InstallProgress]
+
+func (c *nodeClient) ReadReplica(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[1], Node_ReadReplica_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReplicaRequest, SnapshotChunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Node_ReadReplicaClient = grpc.ServerStreamingClient[SnapshotChunk]
+
+func (c *nodeClient) ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[2], Node_ReadLogTail_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReplicaRequest, EntryBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Node_ReadLogTailClient = grpc.ServerStreamingClient[EntryBatch]
 
 func (c *nodeClient) ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[1], Node_ReadShard_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[3], Node_ReadShard_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +284,16 @@ func (c *nodeClient) GetChecksum(ctx context.Context, in *GetChecksumRequest, op
 	return out, nil
 }
 
+func (c *nodeClient) AcceptWallClock(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_AcceptWallClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // NodeServer is the server API for Node service.
 // All implementations must embed UnimplementedNodeServer
 // for forward compatibility.
@@ -217,6 +303,9 @@ func (c *nodeClient) GetChecksum(ctx context.Context, in *GetChecksumRequest, op
 // safe when it is delayed or comes from a deposed controller.
 type NodeServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
+	// PrepareJoin makes an empty node store the request, and so keep its store ID
+	// across restarts. A later Join to that cluster executes the stored request.
+	PrepareJoin(context.Context, *JoinRequest) (*Empty, error)
 	// Join makes an empty node a member of a cluster, with a new store.
 	Join(context.Context, *JoinRequest) (*Empty, error)
 	// SetTopology durably replaces the node's topology if the version is higher.
@@ -231,9 +320,16 @@ type NodeServer interface {
 	// EraseStore makes a damaged node empty. The caller has seen the removal of
 	// all its replicas commit.
 	EraseStore(context.Context, *EraseStoreRequest) (*Empty, error)
-	// InstallSnapshot: the sender sends a chunk with only the target, waits for
-	// one Empty (admission), sends the snapshot, and waits for the end of the stream.
-	InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, Empty]) error
+	// TrustDisk lets the replicas with a wait_reason vote without evidence that the
+	// disk is current. If it is old, acknowledged writes may be lost.
+	TrustDisk(context.Context, *TrustDiskRequest) (*Empty, error)
+	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
+	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
+	InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, InstallProgress]) error
+	// ReadReplica streams a snapshot of a replica, once that has applied the index.
+	ReadReplica(*ReplicaRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
+	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
+	ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
 	// StartChecksum commits an entry at which every replica checksums its state.
@@ -241,6 +337,9 @@ type NodeServer interface {
 	StartChecksum(context.Context, *ShardRequest) (*Checksum, error)
 	// GetChecksum waits for the local replica's checksum at an index.
 	GetChecksum(context.Context, *GetChecksumRequest) (*Checksum, error)
+	// AcceptWallClock steps the node's steady clock to its wall clock. Cluster time
+	// follows if a majority of the nodes does so within 2 seconds.
+	AcceptWallClock(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedNodeServer()
 }
 
@@ -253,6 +352,9 @@ type UnimplementedNodeServer struct{}
 
 func (UnimplementedNodeServer) GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedNodeServer) PrepareJoin(context.Context, *JoinRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareJoin not implemented")
 }
 func (UnimplementedNodeServer) Join(context.Context, *JoinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
@@ -275,8 +377,17 @@ func (UnimplementedNodeServer) EraseReplica(context.Context, *EraseReplicaReques
 func (UnimplementedNodeServer) EraseStore(context.Context, *EraseStoreRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method EraseStore not implemented")
 }
-func (UnimplementedNodeServer) InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, Empty]) error {
+func (UnimplementedNodeServer) TrustDisk(context.Context, *TrustDiskRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
+}
+func (UnimplementedNodeServer) InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, InstallProgress]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
+}
+func (UnimplementedNodeServer) ReadReplica(*ReplicaRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
+	return status.Error(codes.Unimplemented, "method ReadReplica not implemented")
+}
+func (UnimplementedNodeServer) ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error {
+	return status.Error(codes.Unimplemented, "method ReadLogTail not implemented")
 }
 func (UnimplementedNodeServer) ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadShard not implemented")
@@ -286,6 +397,9 @@ func (UnimplementedNodeServer) StartChecksum(context.Context, *ShardRequest) (*C
 }
 func (UnimplementedNodeServer) GetChecksum(context.Context, *GetChecksumRequest) (*Checksum, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetChecksum not implemented")
+}
+func (UnimplementedNodeServer) AcceptWallClock(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcceptWallClock not implemented")
 }
 func (UnimplementedNodeServer) mustEmbedUnimplementedNodeServer() {}
 func (UnimplementedNodeServer) testEmbeddedByValue()              {}
@@ -322,6 +436,24 @@ func _Node_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NodeServer).GetStatus(ctx, req.(*GetStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Node_PrepareJoin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(JoinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).PrepareJoin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_PrepareJoin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).PrepareJoin(ctx, req.(*JoinRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -452,12 +584,52 @@ func _Node_EraseStore_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).TrustDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_TrustDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).TrustDisk(ctx, req.(*TrustDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(NodeServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotChunk, Empty]{ServerStream: stream})
+	return srv.(NodeServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotChunk, InstallProgress]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Node_InstallSnapshotServer = grpc.BidiStreamingServer[SnapshotChunk, Empty]
+type Node_InstallSnapshotServer = grpc.BidiStreamingServer[SnapshotChunk, InstallProgress]
+
+func _Node_ReadReplica_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReplicaRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(NodeServer).ReadReplica(m, &grpc.GenericServerStream[ReplicaRequest, SnapshotChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Node_ReadReplicaServer = grpc.ServerStreamingServer[SnapshotChunk]
+
+func _Node_ReadLogTail_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReplicaRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(NodeServer).ReadLogTail(m, &grpc.GenericServerStream[ReplicaRequest, EntryBatch]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Node_ReadLogTailServer = grpc.ServerStreamingServer[EntryBatch]
 
 func _Node_ReadShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ShardRequest)
@@ -506,6 +678,24 @@ func _Node_GetChecksum_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_AcceptWallClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).AcceptWallClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_AcceptWallClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).AcceptWallClock(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Node_ServiceDesc is the grpc.ServiceDesc for Node service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -516,6 +706,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Node_GetStatus_Handler,
+		},
+		{
+			MethodName: "PrepareJoin",
+			Handler:    _Node_PrepareJoin_Handler,
 		},
 		{
 			MethodName: "Join",
@@ -546,12 +740,20 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Node_EraseStore_Handler,
 		},
 		{
+			MethodName: "TrustDisk",
+			Handler:    _Node_TrustDisk_Handler,
+		},
+		{
 			MethodName: "StartChecksum",
 			Handler:    _Node_StartChecksum_Handler,
 		},
 		{
 			MethodName: "GetChecksum",
 			Handler:    _Node_GetChecksum_Handler,
+		},
+		{
+			MethodName: "AcceptWallClock",
+			Handler:    _Node_AcceptWallClock_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
@@ -560,6 +762,16 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Node_InstallSnapshot_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "ReadReplica",
+			Handler:       _Node_ReadReplica_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadLogTail",
+			Handler:       _Node_ReadLogTail_Handler,
+			ServerStreams: true,
 		},
 		{
 			StreamName:    "ReadShard",

@@ -1,0 +1,33 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func init() { rootCommand.AddCommand(newAcceptClockCommand()) }
+
+func newAcceptClockCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept-clock",
+		Short: "Step cluster time to the nodes' wall clocks",
+		Long: `Step cluster time to the nodes' wall clocks. A running cluster ignores a step of
+more than 10 s, and "onelog status" shows the difference.
+
+A step forward expires every record whose deadline it passes, for good. Idempotency
+keys are not affected. The command changes nothing unless a majority of the nodes
+is running and all their wall clocks agree.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		admin, err := connectAdmin(command, flags)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		survey, err := admin.AcceptWallClocks(command.Context())
+		if err != nil {
+			return err
+		}
+		return printNodeList(command, flags, survey.GetStatus())
+	}
+	return command
+}

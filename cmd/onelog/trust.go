@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+)
+
+func init() { rootCommand.AddCommand(newTrustCommand()) }
+
+func newTrustCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "trust-disks [SHARD...]",
+		Short: "Let shards resume that wait for evidence of current disks",
+		Long: `After a reboot, a replica votes only once enough other voters have shown that its disk is current.
+This command ends that wait in the given shards (default: all that have no leader). If one of their
+disks was rolled back, acknowledged writes may be lost, so start the missing nodes instead if you can.
+Without --accept-data-loss, the command only lists the waiting replicas.`,
+	}
+	flags := addClientFlags(command)
+	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "let the waiting replicas vote")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		shardIDs, err := parseIDs("shard", arguments)
+		if err != nil {
+			return err
+		}
+		admin, err := connectAdmin(command, flags)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		for _, shardID := range shardIDs {
+			if err := cluster.CheckShardID(admin.GetTopology(), shardID); err != nil {
+				return err
+			}
+		}
+		survey := admin.TakeSurvey(command.Context())
+		waiting := survey.ListWaitingReplicas(shardIDs)
+		if *acceptsLoss {
+			if err := admin.TrustDisks(command.Context(), survey, waiting); err != nil {
+				return err
+			}
+		}
+		switch output := command.OutOrStdout(); {
+		case flags.json:
+			err = printJSON(output, map[string][]cluster.ShardProblem{"waiting_replicas": waiting})
+		case *acceptsLoss || len(waiting) == 0:
+			fmt.Fprintf(output, "Trusted the disks of %d waiting replicas.\n", len(waiting))
+		default:
+			printShardProblems(output, waiting)
+		}
+		if err == nil && !*acceptsLoss && len(waiting) > 0 {
+			return fmt.Errorf("nothing was changed: add --accept-data-loss to let %d replicas vote", len(waiting))
+		}
+		return err
+	}
+	return command
+}
+
+// printShardProblems prints one line for the shards that have one node and reason.
+func printShardProblems(output io.Writer, problems []cluster.ShardProblem) {
+	var lines []cluster.ShardProblem
+	shardIDs := map[cluster.ShardProblem][]uint32{}
+	for _, problem := range problems {
+		line := cluster.ShardProblem{NodeID: problem.NodeID, Reason: problem.Reason}
+		if shardIDs[line] == nil {
+			lines = append(lines, line)
+		}
+		shardIDs[line] = append(shardIDs[line], problem.ShardID)
+	}
+	slices.SortStableFunc(lines, func(a, b cluster.ShardProblem) int { return int(a.NodeID) - int(b.NodeID) })
+	for _, line := range lines {
+		fmt.Fprintf(output, "Node %d, shards %s: %s\n", line.NodeID, formatIDs(shardIDs[line]), escapeText(line.Reason))
+	}
+}

@@ -1,0 +1,242 @@
+package bulk_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/backup/bulk"
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+)
+
+func TestMain(m *testing.M) { devtest.RunMain(m) }
+
+func startCluster(t *testing.T, options devcluster.Options) *clustertest.Cluster {
+	options.NodeCount, options.ReplicaCount = 3, 3
+	return clustertest.Start(t, options)
+}
+
+func sortLines(text string) []string { return slices.Sorted(strings.Lines(text)) }
+
+// sortRecordLines omits the version counter, which every import raises.
+func sortRecordLines(text string) []string {
+	return slices.DeleteFunc(sortLines(text), func(line string) bool { return strings.HasPrefix(line, `{"version_counter":`) })
+}
+
+// requireEqualLines names the first difference instead of printing both texts.
+func requireEqualLines(t *testing.T, expected, actual []string) {
+	t.Helper()
+	require.Equal(t, len(expected), len(actual))
+	for index := range expected {
+		require.True(t, expected[index] == actual[index], "expected %.200q, actual %.200q", expected[index], actual[index])
+	}
+}
+
+// requireEqualExports lets an idempotency record expire later, because retention time may fall behind
+// deadline time by the rounding of either. It must never expire earlier.
+func requireEqualExports(t *testing.T, expected, actual string) {
+	t.Helper()
+	pattern := regexp.MustCompile(`^(\{"key":"[a-z]+","idempotency_key.*"expires_at":")([^"]+)`)
+	expectedLines, actualLines := sortRecordLines(expected), sortRecordLines(actual)
+	require.Equal(t, len(expectedLines), len(actualLines))
+	removeExpiry := func(line *string) (expiresAt time.Time) {
+		if match := pattern.FindStringSubmatch(*line); match != nil {
+			require.NoError(t, expiresAt.UnmarshalText([]byte(match[2])))
+			*line = match[1] + (*line)[len(match[0]):]
+		}
+		return expiresAt
+	}
+	for index := range expectedLines {
+		earliest := removeExpiry(&expectedLines[index])
+		require.WithinRange(t, removeExpiry(&actualLines[index]), earliest, earliest.Add(clock.MaxDeviationMs*time.Millisecond))
+	}
+	requireEqualLines(t, expectedLines, actualLines)
+}
+
+func newPipedCommand(t *testing.T, target *clustertest.Cluster, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), devtest.BuildBinary(t), append(arguments, "--endpoints", strings.Join(target.Endpoints, ","))...)
+}
+
+func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(t *testing.T) {
+	source, target := startCluster(t, devcluster.Options{ShardCount: 8}), startCluster(t, devcluster.Options{ShardCount: 3})
+	ctx, sourceClient, targetClient := t.Context(), source.NewClient(), target.NewClient()
+	largeValue := bytes.Repeat([]byte{1}, request.MaxValueSize)
+	values := map[string][]byte{
+		"empty": nil, "\xff\x00binary": {0xfe, 0}, "text\n\"é\u2028": []byte("<\\\r\n>"), strings.Repeat("k", request.MaxKeySize): largeValue,
+		"{a}/large": largeValue, "{a}/balance": []byte("100"), "deleted": nil,
+	}
+	for key, value := range values {
+		_, err := sourceClient.Put(ctx, key, value, client.WithTTL(time.Hour))
+		require.NoError(t, err)
+	}
+	require.NoError(t, sourceClient.Delete(ctx, "deleted"))
+	runPayments := func(store *client.Client) []client.Record {
+		// The stored response has the largest possible size.
+		operations := append(slices.Repeat([]client.Operation{client.Get("{a}/large")}, 4), client.Increment("{a}/balance", -30))
+		records, err := store.Transact(ctx, operations, client.WithIdempotencyKey("\xffpayment"))
+		require.NoError(t, err)
+		_, err = store.Increment(ctx, "unfunded", -1, client.WithMin(0), client.WithIdempotencyKey("decline"))
+		require.ErrorIs(t, err, client.ErrConditionFailed)
+		return records
+	}
+	firstResults := runPayments(sourceClient)
+	source.RequireSuccess("put", "unfunded", "5")
+
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	summary := clustertest.DecodeJSON[bulk.ExportSummary](t, source.RequireSuccess("export", path, "--json"))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, bulk.ExportSummary{RecordCount: 9, IdempotencyCount: 2, SizeBytes: uint64(len(content))}, summary)
+	target.RequireFailure("already exists", "export", path)
+	for range 2 {
+		command := newPipedCommand(t, target, "import", "-")
+		command.Stdin = bytes.NewReader(content)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		requireEqualExports(t, string(content), target.RequireSuccess("export", "-"))
+	}
+
+	require.Equal(t, firstResults, runPayments(targetClient))
+	for key := range values {
+		expected, expectedError := sourceClient.Get(ctx, key)
+		actual, actualError := targetClient.Get(ctx, key)
+		require.Equal(t, expectedError, actualError)
+		require.Equal(t, expected, actual)
+	}
+	balance, err := targetClient.Increment(ctx, "{a}/balance", 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 70, balance.Counter)
+	require.Greater(t, balance.Version, firstResults[4].Version)
+}
+
+func TestImport_LetsNoStaleVersionOfEitherClusterMatch(t *testing.T) {
+	source, target := startCluster(t, devcluster.Options{ShardCount: 1}), startCluster(t, devcluster.Options{ShardCount: 5})
+	ctx, sourceClient, targetClient := t.Context(), source.NewClient(), target.NewClient()
+	putRecord := func(store *client.Client, key, value string) uint64 {
+		version, err := store.Put(ctx, key, []byte(value))
+		require.NoError(t, err)
+		return version
+	}
+	staleVersion := putRecord(targetClient, "deleted in target", "old")
+	require.NoError(t, targetClient.Delete(ctx, "deleted in target"))
+	require.Equal(t, staleVersion, putRecord(sourceClient, "deleted in target", "new"))
+	sourceVersions := map[string]uint64{}
+	for index := range 40 {
+		key := fmt.Sprint("deleted in source ", index)
+		sourceVersions[key] = putRecord(sourceClient, key, "old")
+		require.NoError(t, sourceClient.Delete(ctx, key))
+	}
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	source.RequireSuccess("export", path)
+	sourceVersions["written after the export"] = putRecord(sourceClient, "written after the export", "old")
+
+	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, target.RequireSuccess("import", path, "--checkpoint", path+".checkpoint", "--json"))
+	_, err := targetClient.Put(ctx, "deleted in target", nil, client.IfVersion(staleVersion))
+	require.ErrorIs(t, err, client.ErrConditionFailed)
+	require.Equal(t, bulk.ImportSummary{RecordCount: 1, NewVersionCount: 1}, summary)
+	for key, version := range sourceVersions {
+		require.Greater(t, putRecord(targetClient, key, "new"), version, key)
+	}
+}
+
+func TestImport_ResumesAfterAnInvalidLineUnderLoadWithANodeDown(t *testing.T) {
+	const lineCount, invalidIndex = 100_000, 70_000
+	cacheDirectory := t.TempDir()
+	target := startCluster(t, devcluster.Options{})
+	t.Setenv("XDG_CACHE_HOME", cacheDirectory)
+	load, path := target.StartLoad(), filepath.Join(t.TempDir(), "input.jsonl")
+	lines := make([]string, lineCount)
+	for index := range lines {
+		lines[index] = fmt.Sprintf("{\"key\":\"imported/%d\",\"value\":\"%d\",\"version\":\"1000000000\"}\n", index, 7*index)
+	}
+	writeInput := func(lines []string) { require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o600)) }
+
+	writeInput(slices.Replace(slices.Clone(lines), invalidIndex, invalidIndex+1, "{\"key\": \"x\"}\n"))
+	target.RequireFailure("line 70001: value or value_base64 is missing", "import", "--check", path)
+	target.RequireFailure("not found", "get", "imported/0")
+	target.RequireFailure("line 70001: value or value_base64 is missing or null\nThe same command resumes after line 65536", "import", path)
+	writeInput(lines[1:])
+	target.RequireFailure("--restart", "import", path)
+
+	writeInput(lines)
+	require.NoError(t, target.Kill(1))
+	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, target.RequireSuccess("import", path, "--json"))
+	require.Equal(t, bulk.ImportSummary{RecordCount: lineCount - 65536, SkippedLineCount: 65536}, summary)
+	checkpoints, err := filepath.Glob(filepath.Join(cacheDirectory, "onelog", "*"))
+	require.NoError(t, err)
+	require.Empty(t, checkpoints)
+
+	exported := slices.DeleteFunc(sortLines(target.RequireSuccess("export", "-")), func(line string) bool { return !strings.Contains(line, `"imported/`) })
+	requireEqualLines(t, slices.Sorted(slices.Values(lines)), exported)
+	require.NoError(t, target.Restart(1))
+	target.WaitHealthy()
+	load.Stop()
+}
+
+func TestImport_ResumesAPipeAfterItsProcessIsKilled(t *testing.T) {
+	target, checkpointPath := startCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "checkpoint")
+	block := strings.Repeat("\n", 32767) + `{"key":"early","value":"imported"}` + "\n"
+	killed := newPipedCommand(t, target, "import", "-", "--checkpoint", checkpointPath)
+	stdin, err := killed.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, killed.Start())
+	// The pipe stays open, and gets blocks until a checkpoint covers one.
+	var sent bytes.Buffer
+	require.Eventually(t, func() bool {
+		sent.WriteString(block)
+		_, writeError := stdin.Write([]byte(block))
+		content, readError := os.ReadFile(checkpointPath)
+		return writeError == nil && readError == nil && !bytes.Contains(content, []byte(`"line_count":0,`))
+	}, time.Minute, 100*time.Millisecond)
+	require.NoError(t, killed.Process.Kill())
+	require.Error(t, killed.Wait())
+
+	sent.WriteString(`{"key":"late","value":"x","ttl":"1h"}` + "\n" + `{"key":"early","value":"x","expires_at":"2001-01-01T00:00:00Z"}`)
+	resumed := newPipedCommand(t, target, "import", "-", "--checkpoint", checkpointPath, "--json")
+	resumed.Stdin = &sent
+	output, err := resumed.Output()
+	require.NoError(t, err)
+	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, string(output))
+	require.Positive(t, summary.SkippedLineCount)
+	require.EqualValues(t, 1, summary.ExpiredCount)
+	target.RequireFailure("not found", "get", "early")
+	late, err := target.NewClient().Get(t.Context(), "late")
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(time.Hour), late.ExpiresAt, 5*time.Minute)
+}
+
+func TestImport_RequiresAnAdministratorOnlyForVersions(t *testing.T) {
+	directory := t.TempDir()
+	target := startCluster(t, devcluster.Options{DataDirectory: directory, TLS: true})
+	target.RequireSuccess("cert", "client", "writer", "--dir", filepath.Join(directory, "certs"), "--write", "a")
+	importLine := func(name, line string) (string, error) {
+		files := devcluster.GetCertificateFiles(directory, name)
+		command := newPipedCommand(t, target, "import", "-", "--checkpoint", filepath.Join(directory, "checkpoint"),
+			"--tls-ca", files.CA, "--tls-cert", files.Certificate, "--tls-key", files.Key)
+		command.Stdin = strings.NewReader(line)
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	const versionedLine = `{"key":"a","value":"b","version":"7"}`
+	output, err := importLine("writer", `{"key":"a","value":"b"}`)
+	require.NoError(t, err, output)
+	output, err = importLine("writer", versionedLine)
+	require.Error(t, err)
+	require.Contains(t, output, "line 1: not applied: importing a version or an idempotency record requires an administrator")
+	output, err = importLine("admin", versionedLine)
+	require.NoError(t, err, output)
+}

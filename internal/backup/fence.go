@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// listLostStores returns the stores of the lost nodes, and those that were found
+// damaged or replaced, because a copy of them may exist.
+func listLostStores(survey *cluster.Survey, lostNodeIDs []uint32) (storeIDs []uint64) {
+	for _, descriptor := range survey.Topology.Nodes {
+		status, isLost := survey.Statuses[descriptor.Id], slices.Contains(lostNodeIDs, descriptor.Id)
+		if status != nil && status.State != nodev1.NodeStatus_STATE_STARTING {
+			// An empty node with the descriptor's store ID is about to create that store.
+			isLost = status.State == nodev1.NodeStatus_STATE_DAMAGED || status.Node.GetStoreId() != descriptor.StoreId
+		}
+		if isLost {
+			storeIDs = append(storeIDs, descriptor.StoreId)
+		}
+	}
+	return storeIDs
+}
+
+// fenceLostStores gives every running node a topology that lists the lost stores.
+// A lost store that returns asks the nodes for their topology, and stops.
+func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) error {
+	topology := r.survey.Topology
+	if r.Shards[0].ShardID == keyspace.MetadataShard {
+		// The new metadata group takes its plan from the topology of whichever node leads it.
+		topology = topology.CloneVT()
+		topology.Version += membershipGap
+		cluster.AddLostStores(topology, r.lostStoreIDs)
+	} else if len(r.lostStoreIDs) > 0 {
+		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs})
+		})
+		if err != nil {
+			return err
+		}
+		topology = plan.Topology
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return cluster.RunAll(len(r.survey.Topology.Nodes), func(index int) error {
+		descriptor := r.survey.Topology.Nodes[index]
+		if !planner.IsServing(descriptor, r.survey.Statuses[descriptor.Id]) {
+			return nil
+		}
+		if _, err := client.GetNode(descriptor.ClientAddress).SetTopology(ctx, topology); err != nil {
+			return fmt.Errorf("node %d: %w", descriptor.Id, err)
+		}
+		return nil
+	})
+}

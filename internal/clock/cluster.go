@@ -1,0 +1,148 @@
+package clock
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// MaxDeviationMs is the difference up to which two clocks agree. It exceeds
+	// what network delay takes from a sample of a peer's clock.
+	MaxDeviationMs = 10_000
+
+	// slewUpdateCount is the number of updates per millisecond of slew.
+	slewUpdateCount = 10
+	// outvotedUpdateCount is the number of updates for which a majority must
+	// disagree before a steady clock follows it. Frames that were buffered during a
+	// pause disagree for less, and so do the nodes during AcceptWallClock.
+	outvotedUpdateCount = 20
+
+	unknownOffset = math.MinInt64
+)
+
+// Samples are a node's current readings of clocks, as offsets from its monotonic time.
+type Samples struct {
+	Wall int64
+	// PeerSteady are steady clocks, and PeerWall the wall clocks of peers that have none.
+	PeerSteady, PeerWall []int64
+	// NodeCount includes this node, and the peers without a sample.
+	NodeCount int
+	// IsComplete is set if every reachable peer has a sample.
+	IsComplete bool
+}
+
+// Cluster estimates cluster time, the median of the nodes' steady clocks.
+//
+// A steady clock advances with monotonic time. It slews toward its node's wall
+// clock while the two agree, and ignores it otherwise. It starts from the peers'
+// steady clocks, and from the wall clocks only if no peer has one.
+// All values are offsets from the node's monotonic time, in milliseconds.
+type Cluster struct {
+	steadyOffset, medianOffset atomic.Int64
+	mayStartFromWallClocks     atomic.Bool
+
+	// mutex guards the counts, and the stores to the offsets.
+	mutex                      sync.Mutex
+	updateCount, outvotedCount int
+}
+
+// NewCluster returns a Cluster that has no time yet.
+func NewCluster() *Cluster {
+	c := &Cluster{}
+	c.steadyOffset.Store(unknownOffset)
+	c.medianOffset.Store(unknownOffset)
+	return c
+}
+
+// GetOffset returns cluster time. It is unknown until the steady clock has
+// started, and while no majority agrees with it.
+func (c *Cluster) GetOffset() (offset int64, isKnown bool) {
+	offset = c.medianOffset.Load()
+	return offset, offset != unknownOffset
+}
+
+// GetSteadyOffset returns this node's steady clock.
+func (c *Cluster) GetSteadyOffset() (offset int64, isStarted bool) {
+	offset = c.steadyOffset.Load()
+	return offset, offset != unknownOffset
+}
+
+// AllowWallClocks lets the steady clock start from the wall clocks. The caller
+// has heard from a majority of a shard, so a wrong minority cannot decide alone.
+func (c *Cluster) AllowWallClocks() { c.mayStartFromWallClocks.Store(true) }
+
+// AcceptWallClock steps the steady clock to wallOffset. The step lasts only if a
+// majority of the peers makes it too.
+func (c *Cluster) AcceptWallClock(wallOffset int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.steadyOffset.Store(wallOffset)
+	c.outvotedCount = 0
+}
+
+// UpdateOffsets runs every 100 ms, which makes the slew 0.1%.
+func (c *Cluster) UpdateOffsets(samples Samples) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	steady, isStarted := c.GetSteadyOffset()
+	if !isStarted {
+		if steady, isStarted = c.selectStart(samples); !isStarted {
+			return
+		}
+	}
+	if c.updateCount++; c.updateCount%slewUpdateCount == 0 && IsAgreement(steady, samples.Wall) {
+		steady += max(-1, min(samples.Wall-steady, 1))
+	}
+	median, isDecided := samples.selectSteadyMedian(append(samples.PeerSteady, steady))
+	if !isDecided || IsAgreement(steady, median) {
+		c.outvotedCount = 0
+	} else if c.outvotedCount++; c.outvotedCount >= outvotedUpdateCount {
+		steady, c.outvotedCount = median, 0
+	}
+	if !isDecided || c.outvotedCount > 0 {
+		median = unknownOffset
+	}
+	c.steadyOffset.Store(steady)
+	c.medianOffset.Store(median)
+}
+
+func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {
+	switch {
+	case !samples.IsComplete:
+		return 0, false
+	case len(samples.PeerSteady) > 0:
+		return samples.selectSteadyMedian(samples.PeerSteady)
+	case c.mayStartFromWallClocks.Load():
+		return selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
+	default:
+		return 0, false
+	}
+}
+
+// selectSteadyMedian lets the wall clock break a tie.
+func (s Samples) selectSteadyMedian(offsets []int64) (median int64, isDecided bool) {
+	if median, isDecided = selectMedian(offsets, s.NodeCount); isDecided {
+		return median, true
+	}
+	return selectMedian(append(offsets, s.Wall), s.NodeCount)
+}
+
+// selectMedian sorts the known offsets of clockCount clocks and returns their
+// lower median. If they disagree, isDecided needs a majority of all the clocks
+// to agree with the median: a wrong minority can be most of the known ones.
+func selectMedian(offsets []int64, clockCount int) (median int64, isDecided bool) {
+	slices.Sort(offsets)
+	median = offsets[(len(offsets)-1)/2]
+	agreeingCount := 0
+	for _, offset := range offsets {
+		if IsAgreement(offset, median) {
+			agreeingCount++
+		}
+	}
+	return median, agreeingCount == len(offsets) || 2*agreeingCount > clockCount
+}
+
+// IsAgreement reports whether two clock readings differ by at most MaxDeviationMs.
+func IsAgreement(a, b int64) bool { return max(a-b, b-a) <= MaxDeviationMs }

@@ -1,0 +1,96 @@
+package clock
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const hourMs = 3_600_000
+
+// startCluster returns a clock of one of five nodes, which has started at offset 0.
+func startCluster() *Cluster {
+	c := NewCluster()
+	c.UpdateOffsets(Samples{PeerSteady: []int64{0}, NodeCount: 5, IsComplete: true})
+	return c
+}
+
+func repeatUpdate(c *Cluster, count int, wall int64, peerSteady ...int64) {
+	for range count {
+		c.UpdateOffsets(Samples{Wall: wall, PeerSteady: peerSteady, NodeCount: 5, IsComplete: true})
+	}
+}
+
+func requireOffset(t *testing.T, c *Cluster, expected int64) {
+	t.Helper()
+	offset, isKnown := c.GetOffset()
+	require.True(t, isKnown)
+	require.Equal(t, expected, offset)
+}
+
+func requireUnknown(t *testing.T, c *Cluster) {
+	t.Helper()
+	_, isKnown := c.GetOffset()
+	require.False(t, isKnown)
+}
+
+func TestCluster_StartsFromWallClocksOnlyIfNoReachablePeerHasASteadyClock(t *testing.T) {
+	wrong := Samples{Wall: hourMs, PeerWall: []int64{hourMs, hourMs, hourMs}, NodeCount: 5, IsComplete: true}
+	c := NewCluster()
+	c.UpdateOffsets(wrong)
+	requireUnknown(t, c)
+	c.AllowWallClocks()
+	wrong.IsComplete = false
+	c.UpdateOffsets(wrong)
+	requireUnknown(t, c)
+	wrong.IsComplete, wrong.PeerSteady = true, []int64{7}
+	c.UpdateOffsets(wrong)
+	requireOffset(t, c, 7)
+}
+
+func TestCluster_SlewsOnlyTowardAWallClockThatAgrees(t *testing.T) {
+	for wall, expected := range map[int64]int64{3: 3, MaxDeviationMs: 10, -MaxDeviationMs: -10, MaxDeviationMs + 1: 0, -hourMs: 0} {
+		c := startCluster()
+		repeatUpdate(c, 10*slewUpdateCount, wall)
+		requireOffset(t, c, expected)
+	}
+}
+
+// Monotonic time stands still on a suspended machine.
+func TestCluster_FollowsAMajorityOfSteadyClocksThatKeepsDisagreeing(t *testing.T) {
+	c := startCluster()
+	repeatUpdate(c, outvotedUpdateCount-1, 0, hourMs, hourMs, hourMs)
+	requireUnknown(t, c)
+	repeatUpdate(c, 1, 0, hourMs, hourMs, hourMs)
+	repeatUpdate(c, 1, 0)
+	requireOffset(t, c, hourMs)
+}
+
+// A process that resumes first reads the frames that arrived before its pause.
+func TestCluster_KeepsItsSteadyClockDuringABriefDisagreement(t *testing.T) {
+	c := startCluster()
+	for range 2 {
+		repeatUpdate(c, outvotedUpdateCount-1, 0, -hourMs, -hourMs, -hourMs)
+		requireUnknown(t, c)
+		repeatUpdate(c, 1, 0)
+		requireOffset(t, c, 0)
+	}
+}
+
+func TestCluster_BreaksATieWithTheWallClock(t *testing.T) {
+	c := startCluster()
+	repeatUpdate(c, 1, 2*hourMs, 0, hourMs, hourMs)
+	requireUnknown(t, c)
+	repeatUpdate(c, 1, 0, 0, hourMs, hourMs)
+	requireOffset(t, c, 0)
+}
+
+func TestAcceptWallClock_IsUndoneUnlessAMajorityAccepts(t *testing.T) {
+	c := startCluster()
+	c.AcceptWallClock(hourMs)
+	repeatUpdate(c, outvotedUpdateCount, hourMs, 0, 0, 0, hourMs)
+	requireOffset(t, c, 0)
+	c.AcceptWallClock(hourMs)
+	repeatUpdate(c, outvotedUpdateCount, hourMs, 0, 0, hourMs, hourMs)
+	requireOffset(t, c, hourMs)
+}

@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// acceptTimeout bounds the wait for cluster time to follow the nodes' step.
+const acceptTimeout = 10 * time.Second
+
+// AcceptWallClocks steps cluster time to the wall clocks, and returns a survey
+// after the step. It changes nothing unless a majority of the nodes is running, and
+// all running nodes' wall clocks agree.
+func (c *Client) AcceptWallClocks(ctx context.Context) (*Survey, error) {
+	survey := c.TakeSurvey(ctx)
+	running := slices.DeleteFunc(slices.Clone(survey.Topology.Nodes), func(node *nodev1.NodeDescriptor) bool {
+		return !planner.IsServing(node, survey.Statuses[node.Id])
+	})
+	if 2*len(running) <= len(survey.Topology.Nodes) {
+		return nil, fmt.Errorf("%d of %d nodes are running, expected a majority", len(running), len(survey.Topology.Nodes))
+	}
+	if err := checkWallClocks(survey, running); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
+	defer cancel()
+	err := RunAll(len(running), func(index int) error {
+		node := running[index]
+		_, err := c.GetNode(node.ClientAddress).AcceptWallClock(ctx, &nodev1.Empty{})
+		if err == nil {
+			err = clock.WaitUntil(ctx, leaderRetryDelay, func() error { return c.checkClusterTime(ctx, node.ClientAddress) })
+		}
+		if err != nil {
+			return fmt.Errorf("accept the wall clock of node %d: %w", node.Id, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.TakeSurvey(ctx), nil
+}
+
+func checkWallClocks(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
+	first := survey.Statuses[nodes[0].Id]
+	for _, node := range nodes {
+		status := survey.Statuses[node.Id]
+		if status.WallClockMs == 0 {
+			return fmt.Errorf("node %d reports no wall clock; upgrade it first", node.Id)
+		}
+		if !clock.IsAgreement(status.WallClockMs, first.WallClockMs) {
+			return fmt.Errorf("the wall clock of node %d is %s, but that of node %d is %s; correct the wrong one first",
+				nodes[0].Id, formatTime(first.WallClockMs), node.Id, formatTime(status.WallClockMs))
+		}
+	}
+	return nil
+}
+
+func (c *Client) checkClusterTime(ctx context.Context, address string) error {
+	status, err := c.getStatus(ctx, address, true)
+	if err == nil && !clock.IsAgreement(status.WallClockMs, int64(status.ClusterTimeMs)) {
+		return fmt.Errorf("cluster time has not followed the wall clock %s", formatTime(status.WallClockMs))
+	}
+	return err
+}
+
+func formatTime(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC().Format(time.RFC3339) }

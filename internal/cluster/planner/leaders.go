@@ -1,0 +1,190 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/format"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// The policy that concentrates and spreads a copyset's leaders (journal/leader-placement.md).
+const (
+	// LoadPollInterval separates the rounds while a node is above watchedUtilization.
+	LoadPollInterval   = time.Second
+	watchedUtilization = 0.2
+	// minSampleTime allows for the jitter of one such round.
+	minSampleTime = LoadPollInterval * 9 / 10
+	// peakRateHalfLife is how long a request rate that a node has served shows its capacity.
+	peakRateHalfLife = time.Minute
+
+	// A copyset is spread as soon as its leader reports saturation, unless the machines of all its other nodes are
+	// above fullMachineUtilization. Spread leaders need more CPU in total, so those would only get slower.
+	fullMachineUtilization = 0.8
+	// It is concentrated once its utilizations have added up
+	// to less than fittingUtilization, or its request rate has been below fittingShare of one leader's capacity,
+	// for minConcentrationDelay. The delay doubles with each concentration that lasts less than the maximum.
+	fittingUtilization    = 0.6
+	fittingShare          = 0.8
+	minConcentrationDelay = 2 * time.Second
+	maxConcentrationDelay = 512 * minConcentrationDelay
+	// A lower rate proves nothing while a node is above busyUtilization, because the requests may have become more expensive.
+	busyUtilization = 0.85
+	// Below trialShare of that capacity, spreading has gained too little to show that it is necessary.
+	// One leader is then tried after trialDelayFactor times the delay, unless that exceeds the maximum.
+	// A trial delays requests, so it also needs a machine above busyMachineUtilization, which would gain from it.
+	busyMachineUtilization = 0.6
+	trialShare             = 1.2
+	trialDelayFactor       = 8
+
+	// concentrationFormatVersion has Placement.is_concentrated and Plan.saturation_rates.
+	concentrationFormatVersion = 2
+)
+
+// UsesConcentration reports whether the topology's format version allows concentrated copysets.
+func UsesConcentration(topology *nodev1.Topology) bool {
+	return format.GetVersion(topology) >= concentrationFormatVersion
+}
+
+type copysetState struct {
+	placement.Copyset
+	// concentratedAt is when this planner last saw the copyset become concentrated, or zero.
+	concentratedAt time.Time
+	// fitsSince is zero unless the copyset is spread and its load fits one node, and mayFitSince unless it may fit.
+	fitsSince, mayFitSince time.Time
+	concentrationDelay     time.Duration
+	// balancedAt is when this planner last changed leaders by request rate.
+	balancedAt time.Time
+}
+
+func (s *copysetState) isConcentrationDue(now time.Time) bool {
+	hasLasted := func(since time.Time, delay time.Duration) bool {
+		return !since.IsZero() && now.Sub(since) >= delay && delay <= maxConcentrationDelay
+	}
+	return hasLasted(s.fitsSince, s.concentrationDelay) || hasLasted(s.mayFitSince, trialDelayFactor*s.concentrationDelay)
+}
+
+// updateCopysets takes the copysets from a new plan, and keeps the history of those that remain.
+func (p *Planner) updateCopysets(now time.Time) {
+	previous := make(map[string]copysetState, len(p.copysets))
+	for _, state := range p.copysets {
+		previous[state.Key] = state
+	}
+	p.copysets = p.copysets[:0]
+	for _, copyset := range placement.ListCopysets(p.plan.Topology) {
+		state, found := previous[copyset.Key]
+		switch {
+		case !found:
+			state.concentrationDelay = minConcentrationDelay
+		case copyset.IsConcentrated == state.IsConcentrated:
+		case copyset.IsConcentrated:
+			state.concentratedAt = now
+		case !state.concentratedAt.IsZero() && now.Sub(state.concentratedAt) < maxConcentrationDelay:
+			state.concentrationDelay = min(2*state.concentrationDelay, maxConcentrationDelay)
+		default:
+			state.concentrationDelay = minConcentrationDelay
+		}
+		state.Copyset = copyset
+		p.copysets = append(p.copysets, state)
+	}
+}
+
+// trackFittingCopysets trusts no load while any node is saturated. Callers that wait for it send less to all others.
+func (p *Planner) trackFittingCopysets(now time.Time) {
+	isAnySaturated := false
+	for _, node := range p.nodes {
+		isAnySaturated = isAnySaturated || node.isServing() && node.load.isSaturated()
+	}
+	for index := range p.copysets {
+		state := &p.copysets[index]
+		trackSince := func(since *time.Time, holds bool) {
+			if state.IsConcentrated || isAnySaturated || !holds {
+				*since = time.Time{}
+			} else if since.IsZero() {
+				*since = now
+			}
+		}
+		isBusy := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].isServing() && p.nodes[id].load.utilization > busyUtilization })
+		trackSince(&state.fitsSince, !isBusy && p.fitsOneNode(state.NodeIDs, fittingShare))
+		needsCPU := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].load.machineUtilization > busyMachineUtilization })
+		trackSince(&state.mayFitSince, needsCPU && p.fitsOneNode(state.NodeIDs, trialShare))
+	}
+}
+
+// fitsOneNode reports whether one of the nodes could lead for all.
+//
+// The sum of their utilizations overestimates that work, because it counts replication and the
+// overhead of small batches on every node. So a request rate below capacityShare of the one that saturated a leader also fits.
+// That rate is obsolete once the nodes serve more per unit of utilization, because the requests have become cheaper.
+// Without a rate, as after an upgrade or a saturation by table reads, only the readers can show that one leader is too few.
+func (p *Planner) fitsOneNode(nodeIDs []uint32, capacityShare float64) bool {
+	var utilization, readerUtilization, requestRate float64
+	var saturationRates []uint64
+	for _, id := range nodeIDs {
+		node := p.nodes[id]
+		if node.isServing() {
+			if !node.load.hasSample || node.load.isSaturated() {
+				return false
+			}
+			utilization, requestRate = utilization+node.load.utilization, requestRate+node.load.requestRate
+			readerUtilization += node.load.readerUtilization
+		}
+		if rate, found := p.plan.SaturationRates[id]; found {
+			saturationRates = append(saturationRates, rate)
+		}
+	}
+	if len(saturationRates) == 0 {
+		return readerUtilization < fittingUtilization
+	}
+	capacity := float64(slices.Min(saturationRates))
+	return utilization < fittingUtilization || requestRate < capacityShare*capacity || requestRate > utilization*capacity
+}
+
+// proposeArrangements returns the copysets whose IsConcentrated should change, with
+// the new value, and the plan's saturation rates after that change.
+func (p *Planner) proposeArrangements(now time.Time) (changed []placement.Copyset, saturationRates map[uint32]uint64) {
+	if !UsesConcentration(p.plan.Topology) {
+		return nil, nil
+	}
+	saturationRates = make(map[uint32]uint64)
+	newRates := make(map[uint32]uint64)
+	for _, state := range p.copysets {
+		next := state.Copyset
+		next.IsConcentrated = state.IsConcentrated || state.isConcentrationDue(now)
+		for _, id := range state.NodeIDs {
+			if node := p.nodes[id]; state.IsConcentrated && node.isServing() && node.load.isSaturated() &&
+				p.leadsAnyShard(id, state.ShardIDs) && p.hasSpareMachine(state.NodeIDs, id) {
+				if next.IsConcentrated = false; !node.load.counters.IsReadBound {
+					newRates[id] = node.load.getCapacity()
+				}
+			}
+		}
+		if next.IsConcentrated != state.IsConcentrated {
+			changed = append(changed, next)
+		}
+		for _, id := range state.NodeIDs {
+			if rate, found := p.plan.SaturationRates[id]; found && !next.IsConcentrated {
+				saturationRates[id] = rate
+			}
+		}
+	}
+	maps.Copy(saturationRates, newRates)
+	return changed, saturationRates
+}
+
+// hasSpareMachine reports whether one of the nodes besides the leader could take more work, or whether there is none to burden.
+func (p *Planner) hasSpareMachine(nodeIDs []uint32, leaderID uint32) bool {
+	return len(nodeIDs) == 1 || slices.ContainsFunc(nodeIDs, func(id uint32) bool {
+		node := p.nodes[id]
+		return id != leaderID && node.isServing() && node.load.hasSample && node.load.machineUtilization <= fullMachineUtilization
+	})
+}
+
+// leadsAnyShard includes the preferred leader, because the latest poll with replicas may predate a transfer.
+func (p *Planner) leadsAnyShard(nodeID uint32, shardIDs []uint32) bool {
+	return slices.ContainsFunc(shardIDs, func(id uint32) bool {
+		return p.shards[id].leaderID == nodeID || p.plan.Topology.Shards[id].NodeIds[0] == nodeID
+	})
+}

@@ -1,0 +1,82 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// nodeLoad is a node's load in its latest sample. The zero value is no sample.
+type nodeLoad struct {
+	// counters end the sample, and begin the next one.
+	counters  *nodev1.Load
+	hasSample bool
+	// utilization is that of the busiest resource, from 0 to about 1.
+	utilization, requestRate float64
+	readerUtilization        float64
+	// machineUtilization includes the work of other processes.
+	machineUtilization float64
+	// peakRate is the highest requestRate since the node was last saturated. It decays with peakRateHalfLife.
+	peakRate float64
+}
+
+func (l *nodeLoad) isSaturated() bool { return l.counters.GetSaturationRate() > 0 }
+
+// getCapacity returns the request rate that a saturated node can serve. A node that
+// is slowed for a moment saturates below a rate that it has just served.
+func (l *nodeLoad) getCapacity() uint64 { return max(l.counters.SaturationRate, uint64(l.peakRate)) }
+
+// observeCounters ends a sample, unless it would be too short. It forgets the
+// load if counters is nil or shows a restart.
+func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
+	previous := l.counters
+	if previous == nil || counters == nil || len(counters.WorkerBusyNs) != len(previous.WorkerBusyNs) {
+		*l = nodeLoad{counters: counters}
+		return
+	}
+	hasRestarted := false
+	getIncrease := func(current, earlier uint64) uint64 {
+		hasRestarted = hasRestarted || current < earlier
+		return current - earlier
+	}
+	elapsed, requestCount := time.Duration(getIncrease(counters.ElapsedNs, previous.ElapsedNs)), getIncrease(counters.RequestCount, previous.RequestCount)
+	readerBusyNs := getIncrease(counters.ReaderBusyNs, previous.ReaderBusyNs)
+	busyNs := max(readerBusyNs, getIncrease(counters.CoreBusyNs, previous.CoreBusyNs))
+	for index, current := range counters.WorkerBusyNs {
+		busyNs = max(busyNs, getIncrease(current, previous.WorkerBusyNs[index]))
+	}
+	machineBusyNs := getIncrease(counters.MachineBusyNs, previous.MachineBusyNs)
+	switch {
+	case hasRestarted:
+		*l = nodeLoad{counters: counters}
+	case elapsed >= minSampleTime:
+		l.counters, l.hasSample, l.machineUtilization = counters, true, float64(machineBusyNs)/float64(elapsed)
+		l.utilization, l.requestRate = float64(busyNs)/float64(elapsed), float64(requestCount)/elapsed.Seconds()
+		l.readerUtilization = float64(readerBusyNs) / float64(elapsed)
+		l.peakRate = max(l.requestRate, l.peakRate*math.Exp2(-elapsed.Seconds()/peakRateHalfLife.Seconds()))
+		if previous.SaturationRate > 0 && !l.isSaturated() {
+			l.peakRate = 0
+		}
+	}
+}
+
+// observeLoad records the load in the node's latest status.
+func (p *Planner) observeLoad(node *nodeState) {
+	node.shardRates.observeStatus(node.full.Status)
+	wasSaturated := node.load.isSaturated()
+	if node.load.observeCounters(node.status.GetLoad()); node.load.isSaturated() && !wasSaturated {
+		// Only a poll with replicas shows which shards the node leads.
+		p.RequestFullPoll()
+	}
+}
+
+// IsUnderLoad reports whether some node is so busy that the caller should poll every LoadPollInterval.
+func (p *Planner) IsUnderLoad() bool {
+	for _, node := range p.nodes {
+		if node.load.utilization > watchedUtilization {
+			return true
+		}
+	}
+	return false
+}

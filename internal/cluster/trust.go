@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// ShardProblem is why one replica takes no part in its shard.
+type ShardProblem struct {
+	ShardID uint32 `json:"shard_id"`
+	NodeID  uint32 `json:"node_id"`
+	Reason  string `json:"reason"`
+}
+
+// listProblems returns the replicas for which getReason returns one, ordered by shard.
+func (s *Survey) listProblems(getReason func(*nodev1.ReplicaStatus) string) []ShardProblem {
+	problems := []ShardProblem{}
+	for id, report := range s.Shards {
+		for _, replica := range report.Replicas {
+			if reason := getReason(replica.Status); reason != "" {
+				problems = append(problems, ShardProblem{uint32(id), replica.NodeID, reason})
+			}
+		}
+	}
+	return problems
+}
+
+// ListWaitingReplicas returns the replicas that lack evidence of a current disk,
+// in the given shards or else in all. It omits shards that have a leader without them.
+func (s *Survey) ListWaitingReplicas(shardIDs []uint32) []ShardProblem {
+	return slices.DeleteFunc(s.listProblems((*nodev1.ReplicaStatus).GetWaitReason), func(waiting ShardProblem) bool {
+		return s.Shards[waiting.ShardID].HasConfirmedLeader() || (len(shardIDs) > 0 && !slices.Contains(shardIDs, waiting.ShardID))
+	})
+}
+
+// TrustDisks lets waiting replicas of a survey vote. If one of their disks is
+// old, acknowledged writes may be lost.
+func (c *Client) TrustDisks(ctx context.Context, survey *Survey, waiting []ShardProblem) error {
+	shardIDs := map[uint32][]uint32{}
+	for _, replica := range waiting {
+		shardIDs[replica.NodeID] = append(shardIDs[replica.NodeID], replica.ShardID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return RunAll(len(survey.Topology.Nodes), func(index int) error {
+		node := survey.Topology.Nodes[index]
+		if shardIDs[node.Id] == nil {
+			return nil
+		}
+		if _, err := c.GetNode(node.ClientAddress).TrustDisk(ctx, &nodev1.TrustDiskRequest{StoreId: node.StoreId, ShardIds: shardIDs[node.Id]}); err != nil {
+			return fmt.Errorf("trust the disk of node %d: %w", node.Id, err)
+		}
+		return nil
+	})
+}

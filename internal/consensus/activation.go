@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+// trustedTermGap exceeds the terms that a rollback can have lost. A second history
+// then has terms of its own, by which detectDivergence recognizes it.
+const trustedTermGap = 1 << 20
+
+// activation decides when a replica may take part in Raft. Its disk may have been
+// rolled back, so it needs evidence: the host's marker, or a comparison with other voters.
+type activation struct {
+	// isCurrent is set if the log and the hard state lack nothing that this
+	// replica has ever acknowledged or voted for.
+	isCurrent bool
+	// After a comparison, a log that has reached floor lacks nothing. The replica
+	// votes for no shorter one, its own included.
+	hasCompared bool
+	floor       logEnd
+	// comparison is not nil while answers are missing.
+	comparison *comparison
+	// witnessNodeIDs have sent a voter's messages while this replica was inactive.
+	witnessNodeIDs []uint32
+}
+
+// AssumeCurrent gives the replica the host's evidence that its disk is current.
+func (g *Group) AssumeCurrent() { g.activation.isCurrent, g.activation.comparison = true, nil }
+
+// IsDiskCurrent reports whether the disk will be current once all appends so far are durable.
+func (g *Group) IsDiskCurrent() bool {
+	if a := &g.activation; !a.isCurrent && a.hasCompared && g.getLogEnd().compare(a.floor) >= 0 {
+		g.AssumeCurrent()
+	}
+	return g.activation.isCurrent
+}
+
+// TrustDisk ends an overdue comparison with the answers that it has, at an operator's risk.
+func (g *Group) TrustDisk() (wasWaiting bool) {
+	if g.describeComparison() == "" {
+		return false
+	}
+	if !g.activation.hasCompared {
+		g.storeInactiveVote(g.hardState.Term+trustedTermGap, g.id)
+	}
+	g.finishComparison()
+	return true
+}
+
+// CanActivate starts or advances the comparison of an inactive replica that needs
+// one. isVerified reports whether a node has found no evidence of an old disk.
+func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
+	a := &g.activation
+	switch {
+	case g.hasDiverged():
+		return false
+	case a.hasCompared:
+		return true
+	case a.isCurrent || g.hasVoterWithoutComparison():
+		if !g.hasMajorityOn(isVerified) {
+			return false
+		}
+		g.AssumeCurrent()
+		return true
+	case a.comparison == nil:
+		g.startComparison(0)
+	}
+	g.advanceComparison()
+	return a.hasCompared
+}
+
+// hasVoterWithoutComparison reports a connected voter of a release that answers no
+// comparison. Until that one is upgraded, the handshakes of a majority are the only evidence.
+func (g *Group) hasVoterWithoutComparison() bool {
+	return g.host.GetFormatVersion() < 2 && slices.ContainsFunc(g.members, func(other member) bool {
+		return other.link != nil && !other.isLearner && other.isLive() && other.link.GetFlags()&transport.FlagCompares == 0
+	})
+}
+
+// mayVoteFor reports whether a candidate's log has all that this replica may have acknowledged.
+func (g *Group) mayVoteFor(candidate logEnd) bool {
+	return g.IsDiskCurrent() || candidate.compare(g.activation.floor) >= 0
+}
+
+// handleActivationMessage handles the kinds that also an inactive replica takes.
+func (g *Group) handleActivationMessage(link Link, m *wire.Message) {
+	switch m.Kind {
+	case wire.KindCompare:
+		g.answerComparison(link, m)
+	case wire.KindCompareResponse:
+		g.recordAnswer(link, m)
+	case wire.KindDiverged:
+		if m.Reject {
+			g.declareDivergence(m.Term)
+		} else {
+			g.recordDivergence(m.From)
+		}
+	default:
+		g.recordWitness(link.GetNodeID(), m.Kind)
+	}
+}
+
+// reviseEvidence runs when a connection changes. The other node may be gone for
+// good, and with it the only log that reaches the floor.
+func (g *Group) reviseEvidence(nodeID uint32) {
+	a := &g.activation
+	if a.comparison != nil {
+		maps.DeleteFunc(a.comparison.answers, func(_ uint64, received answer) bool { return received.nodeID == nodeID })
+		a.comparison.askedIDs = nil
+	} else if a.hasCompared && !g.IsDiskCurrent() && g.findMemberOnNode(nodeID) != nil {
+		g.startComparison(0)
+	}
+}
+
+func (g *Group) tickActivation() {
+	g.tickDivergence()
+	// A leader brings the log up to the floor, which ends the comparison.
+	if !g.IsDiskCurrent() && g.activation.comparison != nil && g.leaderID == 0 {
+		g.tickComparison()
+	}
+}
+
+// recordWitness notes that a node has written to this inactive replica as a voter.
+func (g *Group) recordWitness(nodeID uint32, kind wire.MessageKind) {
+	a := &g.activation
+	if (kind == kindPreVote || IsFromLeader(kind)) && len(a.witnessNodeIDs) < maxGuestCount && !slices.Contains(a.witnessNodeIDs, nodeID) {
+		a.witnessNodeIDs = append(a.witnessNodeIDs, nodeID)
+	}
+}
+
+// hasMajorityOn reports whether the voters on this node and on the nodes that
+// satisfy a predicate are a majority. A voter that the local membership does not
+// know yet replaces a missing one, because only an active replica can learn of it.
+func (g *Group) hasMajorityOn(predicate func(nodeID uint32) bool) bool {
+	spareCount := 0
+	for _, nodeID := range g.activation.witnessNodeIDs {
+		if known := g.findMemberOnNode(nodeID); (known == nil || known.isLearner) && predicate(nodeID) {
+			spareCount++
+		}
+	}
+	return hasMajority(g.members, func(voter *member) bool {
+		if voter.link == nil || predicate(voter.nodeID) {
+			return true
+		}
+		spareCount--
+		return spareCount >= 0
+	})
+}

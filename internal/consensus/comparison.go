@@ -1,0 +1,248 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// logEnd is the last entry of a log.
+type logEnd struct{ term, index uint64 }
+
+func (e logEnd) compare(other logEnd) int {
+	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index))
+}
+
+func (g *Group) getLogEnd() logEnd { return logEnd{g.log.getTerm(g.log.lastIndex), g.log.lastIndex} }
+
+// comparison bounds what a replica may have acknowledged or voted for before its
+// disk was rolled back, as the recovery of Viewstamped Replication does. It asks
+// so many other voters that one of them was in every majority with this replica.
+//
+// A leader that gives no answer may hold an acknowledgement of the earlier
+// process, and complete a majority with a voter that has already answered. The
+// voters are then asked again with a fence: a later term, which they enter first.
+type comparison struct {
+	// nonce keeps an answer to an earlier comparison from matching.
+	nonce uint64
+	// fenceTerm is 0 until a fence is needed.
+	fenceTerm uint64
+	ticks     int
+	// memberships has the newest applied membership that is known, and then the
+	// later ones that are in some log. Any of them may be in effect.
+	memberships []*nodev1.Membership
+	// answers is indexed by replica ID. askedIDs got a request in this retry interval.
+	answers  map[uint64]answer
+	askedIDs []uint64
+}
+
+type answer struct {
+	nodeID   uint32
+	term     uint64
+	end      logEnd
+	isLeader bool
+}
+
+func (g *Group) startComparison(fenceTerm uint64) {
+	c := &comparison{nonce: g.host.GetRandom(), fenceTerm: fenceTerm, answers: map[uint64]answer{}}
+	if previous := g.activation.comparison; previous != nil {
+		c.memberships = previous.memberships
+	}
+	c.mergeMemberships(g.listMemberships())
+	g.activation.comparison = c
+}
+
+// listMemberships returns the applied membership, and those of the entries after it.
+func (g *Group) listMemberships() []*nodev1.Membership {
+	memberships := []*nodev1.Membership{g.membership}
+	for _, entry := range g.GetUnappliedEntries() {
+		if entry.GetType() == raftpb.EntryNormal {
+			continue
+		}
+		// Applying the entry reports a decoding error.
+		change, membership := &raftpb.ConfChange{}, &nodev1.Membership{}
+		if proto.Unmarshal(entry.Data, change) == nil && membership.UnmarshalVT(change.Context) == nil {
+			memberships = append(memberships, membership)
+		}
+	}
+	return memberships
+}
+
+// mergeMemberships adds one replica's result of listMemberships.
+func (c *comparison) mergeMemberships(listed []*nodev1.Membership) {
+	all := slices.Concat(c.memberships, listed)
+	applied := slices.MaxFunc([]*nodev1.Membership{all[0], listed[0]}, func(a, b *nodev1.Membership) int { return cmp.Compare(a.Version, b.Version) })
+	c.memberships = []*nodev1.Membership{applied}
+	for _, membership := range all {
+		if membership.Version > applied.Version && !slices.ContainsFunc(c.memberships, membership.EqualVT) {
+			c.memberships = append(c.memberships, membership)
+		}
+	}
+}
+
+// countAnswers returns the other voters of a membership that have not answered,
+// and how many more answers it needs. The replica counts as a voter even if the
+// membership lacks its promotion.
+func (g *Group) countAnswers(membership *nodev1.Membership) (silent []*nodev1.Member, missingCount int) {
+	otherCount := 0
+	for _, voter := range membership.Members {
+		if !voter.Learner && voter.ReplicaId != g.id {
+			otherCount++
+			if _, found := g.activation.comparison.answers[voter.ReplicaId]; !found {
+				silent = append(silent, voter)
+			}
+		}
+	}
+	// A majority has (otherCount+1)/2 other voters, and not all of them may be silent.
+	return silent, min(max(len(silent)-(otherCount+1)/2+1, 0), len(silent))
+}
+
+// advanceComparison sends the requests that are due, and ends a comparison that has its answers.
+func (g *Group) advanceComparison() {
+	c := g.activation.comparison
+	hasEnough, hasAll := true, true
+	for _, membership := range c.memberships {
+		silent, missingCount := g.countAnswers(membership)
+		hasEnough, hasAll = hasEnough && missingCount == 0, hasAll && len(silent) == 0
+		for _, voter := range silent {
+			g.requestAnswer(voter)
+		}
+	}
+	highest := c.findHighestAnswer()
+	switch {
+	case !hasEnough:
+	case hasAll || highest.isLeader || c.fenceTerm != 0:
+		g.finishComparison()
+	case c.ticks >= retryTicks:
+		g.startComparison(highest.term + 1)
+		g.advanceComparison()
+	}
+}
+
+func (g *Group) requestAnswer(voter *nodev1.Member) {
+	c := g.activation.comparison
+	if voter.NodeId == g.nodeID || voter.IsPlaceholder() || slices.Contains(c.askedIDs, voter.ReplicaId) {
+		return
+	}
+	link := g.host.GetLink(voter.NodeId)
+	link.Require()
+	if link.GetLiveStoreID() == voter.StoreId && link.GetFlags()&transport.FlagCompares != 0 {
+		c.askedIDs = append(c.askedIDs, voter.ReplicaId)
+		g.sendMessage(link, wire.Message{Kind: wire.KindCompare, To: voter.ReplicaId, Term: max(c.fenceTerm, 1), Commit: c.nonce})
+	}
+}
+
+func (g *Group) tickComparison() {
+	c := g.activation.comparison
+	if c.ticks++; c.ticks%retryTicks == 0 {
+		c.askedIDs = nil
+	}
+	g.advanceComparison()
+}
+
+// findHighestAnswer returns an answer with the highest term, its leader's if there is one.
+func (c *comparison) findHighestAnswer() (highest answer) {
+	for _, candidate := range c.answers {
+		if candidate.term > highest.term || (candidate.term == highest.term && candidate.isLeader) {
+			highest = candidate
+		}
+	}
+	return highest
+}
+
+// finishComparison adopts the answers' highest term as already voted, and their longest log as the floor.
+func (g *Group) finishComparison() {
+	a := &g.activation
+	if !a.hasCompared {
+		term := max(g.hardState.Term, a.comparison.findHighestAnswer().term)
+		if term > g.hardState.Term || g.hardState.Vote == 0 {
+			g.storeInactiveVote(term, g.id)
+		}
+	}
+	a.floor = logEnd{}
+	for _, received := range a.comparison.answers {
+		if received.end.compare(a.floor) > 0 {
+			a.floor = received.end
+		}
+	}
+	a.comparison, a.hasCompared = nil, true
+}
+
+// storeInactiveVote bypasses the library, whose next instance starts from the hard state.
+func (g *Group) storeInactiveVote(term, vote uint64) {
+	g.hardState.Term, g.hardState.Vote = term, vote
+	g.library, g.needsReady, g.role, g.term, g.leaderID = nil, false, raft.StateFollower, term, 0
+	g.host.AppendLog(g.shard, g.hardState, nil)
+}
+
+// answerComparison answers once the reported term and log are durable. An
+// inactive replica answers too, because all voters may have restarted.
+func (g *Group) answerComparison(link Link, m *wire.Message) {
+	g.addGuest(m.From, link)
+	if m.Term > g.term && g.active {
+		g.stepMessage(nil, &wire.Message{Kind: kindHeartbeatResponse, From: g.id, To: g.id, Term: m.Term}, false)
+	} else if m.Term > g.term {
+		g.storeInactiveVote(m.Term, 0)
+	}
+	g.Process()
+	// This append makes the caller's boot durable here before the answer. A marker that
+	// the caller left on another machine then meets a witness in every majority.
+	g.host.AppendLog(g.shard, g.hardState, nil)
+	end := g.getLogEnd()
+	response := wire.Message{
+		Kind: wire.KindCompareResponse, To: m.From, Term: g.term, Commit: m.Commit, Index: end.index, LogTerm: end.term, Reject: g.leader != nil,
+	}
+	for _, membership := range g.listMemberships() {
+		encoded, _ := membership.MarshalVT() // It never returns an error.
+		response.Context = wire.AppendBytes(response.Context, encoded)
+	}
+	g.host.HoldResponse(g, response)
+}
+
+func (g *Group) recordAnswer(link Link, m *wire.Message) {
+	c := g.activation.comparison
+	if c == nil || m.Commit != c.nonce || m.Term < c.fenceTerm {
+		return
+	}
+	var memberships []*nodev1.Membership
+	for decoder := wire.NewDecoder(m.Context); decoder.Len() > 0 || memberships == nil; {
+		membership := &nodev1.Membership{}
+		if err := cmp.Or(membership.UnmarshalVT(decoder.ReadBytes()), decoder.Err()); err != nil {
+			g.logger.Error("dropped a malformed comparison response", "shard", g.shard, "peer_node_id", link.GetNodeID(), "error", err)
+			return
+		}
+		memberships = append(memberships, membership)
+	}
+	c.mergeMemberships(memberships)
+	c.answers[m.From] = answer{nodeID: link.GetNodeID(), term: m.Term, end: logEnd{m.LogTerm, m.Index}, isLeader: m.Reject}
+	g.advanceComparison()
+}
+
+// describeComparison returns which answers are missing, or "" if none is overdue.
+func (g *Group) describeComparison() string {
+	c := g.activation.comparison
+	if c == nil || c.ticks < retryTicks || g.leaderID != 0 {
+		return ""
+	}
+	for _, membership := range c.memberships {
+		if silent, missingCount := g.countAnswers(membership); missingCount > 0 {
+			var nodeIDs []uint32
+			for _, voter := range silent {
+				if !voter.IsPlaceholder() {
+					nodeIDs = append(nodeIDs, voter.NodeId)
+				}
+			}
+			slices.Sort(nodeIDs)
+			return fmt.Sprintf("the disk may be old: its comparison needs %d more of the other voters, and nodes %v have not answered", missingCount, nodeIDs)
+		}
+	}
+	return ""
+}

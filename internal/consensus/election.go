@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+// electionTimer replaces the library's. A follower with a leader runs no timer:
+// node liveness tells it when the leader is gone.
+type electionTimer struct {
+	ticksLeft int
+	// The counts are since the last known leader.
+	preVoteCount, termCount int
+	silentAudits            int
+	// transferTerm is the term that a leadership transfer asked this replica to win.
+	transferTerm uint64
+	// deferredPreVote is the latest request that arrived while this follower knew a leader, or the zero value.
+	deferredPreVote preVote
+	// answeredIDs are the voters that have answered this replica's pre-vote. longestRejection is from the
+	// one with the longest log that has rejected it. isDelegated is set once that voter was asked to campaign.
+	answeredIDs      []uint64
+	longestRejection preVote
+	isDelegated      bool
+}
+
+// refreshRole reads the role, the term and the leader from the library, and
+// reacts to their changes.
+func (g *Group) refreshRole() {
+	status := g.loadLibrary().BasicStatus()
+	termChanged, leaderChanged := status.GetTerm() != g.term, status.Lead != g.leaderID
+	g.role, g.term, g.leaderID = status.RaftState, status.GetTerm(), status.Lead
+	g.needsReady = true
+	if g.leader != nil && (termChanged || g.role != raft.StateLeader) {
+		g.endLeadership()
+	}
+	if g.leader == nil && g.role == raft.StateLeader {
+		g.beginLeadership()
+	}
+	switch {
+	case g.leaderID != 0 && (leaderChanged || termChanged):
+		g.election.preVoteCount, g.election.termCount, g.election.deferredPreVote = 0, 0, preVote{}
+		g.reads.needsRequest = true
+	case g.leaderID == 0 && termChanged:
+		// The time doubles with each failure, so that slow syncs cannot prevent all elections.
+		ticks := min(retryTicks<<min(g.election.termCount, 8), 2*stableTicks)
+		g.election.ticksLeft = g.addJitter(ticks)
+		g.election.termCount++
+	case leaderChanged:
+		g.scheduleCampaign()
+	}
+}
+
+// scheduleCampaign staggers the live voters by rank, so that they do not split the vote.
+func (g *Group) scheduleCampaign() {
+	rank, ownPriority := 0, g.getPriority(g.id, g.nodeID)
+	for index := range g.members {
+		other := &g.members[index]
+		if other.isFitVoter() && g.getPriority(other.id, other.nodeID) < ownPriority {
+			rank++
+		}
+	}
+	g.election.preVoteCount, g.election.ticksLeft = 0, 0
+	if rank > 0 {
+		g.election.ticksLeft = rank + 1
+	}
+	if g.host.IsUnfit() {
+		// The other replicas campaign first.
+		g.election.ticksLeft += stableTicks
+	}
+	if g.election.ticksLeft == 0 && g.leaderID == 0 {
+		g.startCampaign()
+	}
+}
+
+// getPriority is lowest for the preferred node. The order of the others is the
+// same for all shards of a concentrated copyset, which keeps a failed node's
+// leaderships together. Otherwise it varies by shard, which spreads them.
+func (g *Group) getPriority(replicaID uint64, nodeID uint32) uint64 {
+	if nodeID == g.preferredNodeID {
+		return 0
+	}
+	key := uint64(g.shard)<<32 | replicaID
+	if g.isConcentrated {
+		key = uint64(g.preferredNodeID)<<32 | uint64(nodeID)
+	}
+	mixed := key * 0x9E3779B97F4A7C15
+	return (mixed^mixed>>32)*0x9E3779B97F4A7C15 | 1
+}
+
+func (g *Group) startCampaign() {
+	g.election.preVoteCount++
+	g.election.answeredIDs, g.election.longestRejection, g.election.isDelegated = g.election.answeredIDs[:0], preVote{}, false
+	ticks := min(1+g.election.preVoteCount, stableTicks/2)
+	g.election.ticksLeft = g.addJitter(ticks)
+	if g.leader == nil && g.isVoter() && g.mayVoteFor(g.getLogEnd()) {
+		_ = g.loadLibrary().Campaign()
+		g.refreshRole()
+	}
+}
+
+// addJitter returns a random value in [ticks, 2*ticks).
+func (g *Group) addJitter(ticks int) int { return ticks + int(g.host.GetRandom()%uint64(ticks)) }
+
+func (g *Group) tickElection() (busy bool) {
+	if g.leaderID != 0 {
+		// A message can be processed after the loss of its connection was.
+		if !g.hasLostLeader() {
+			return false
+		}
+		g.forgetLeader()
+	} else if g.election.ticksLeft--; g.election.ticksLeft <= 0 {
+		g.startCampaign()
+	}
+	return true
+}
+
+// forgetLeader also answers the request of a voter that has noticed the leader's failure first.
+func (g *Group) forgetLeader() {
+	if g.role != raft.StateFollower || g.leaderID == 0 {
+		return
+	}
+	_ = g.loadLibrary().ForgetLeader()
+	g.refreshRole()
+	if request := g.election.deferredPreVote; request.from != 0 {
+		g.election.deferredPreVote = preVote{}
+		g.handleVoteRequest(g.findMember(request.from), &wire.Message{
+			Kind: kindPreVote, From: request.from, To: g.id, Term: request.term, LogTerm: request.end.term, Index: request.end.index,
+		})
+	}
+}
+
+// hasLostLeader reports whether the connection to the known leader has ended.
+func (g *Group) hasLostLeader() bool {
+	link := g.findLink(g.leaderID)
+	return g.leader == nil && g.leaderID != 0 && (link == nil || link.GetLiveStoreID() == 0)
+}
+
+// GetCandidateNodeID returns the node that this follower has voted for in an election that may still run, or 0.
+func (g *Group) GetCandidateNodeID() uint32 {
+	if candidate := g.findMember(g.hardState.Vote); candidate != nil && candidate.isFitVoter() && g.role == raft.StateFollower && g.getLogEnd().term < g.term {
+		return candidate.nodeID
+	}
+	return 0
+}
+
+func (g *Group) handleVoteRequest(sender *member, m *wire.Message) {
+	if g.mayVoteFor(logEnd{m.LogTerm, m.Index}) {
+		g.stepMessage(sender, m, false)
+	}
+}
+
+// HandlePeerChange reacts to a new connection to a node (up), or the loss of one.
+func (g *Group) HandlePeerChange(link Link, up bool) {
+	if g.reviseEvidence(link.GetNodeID()); !g.active {
+		return
+	}
+	peer := g.findMemberOnNode(link.GetNodeID())
+	switch {
+	case g.leader != nil && !up && !g.HasLiveMajority():
+		// The others are electing a leader. Requests that stayed here would learn of it only by their timeout.
+		g.stepDown()
+		g.scheduleCampaign()
+	case g.leader != nil && peer != nil:
+		// Messages may be lost, and the follower may have restarted.
+		peer.commitIndex, peer.fitTicks = 0, 0
+		if peer.State == tracker.StateReplicate {
+			peer.BecomeProbe()
+		}
+		if up {
+			g.broadcastHeartbeat()
+		}
+	case !up && g.findLink(g.leaderID) == link:
+		g.forgetLeader()
+	case peer != nil && g.role == raft.StateCandidate:
+		// This discards the votes so far. A voter may return with a disk that lacks its own.
+		g.startCampaign()
+	case up && peer != nil && g.role == raft.StatePreCandidate:
+		g.scheduleCampaign()
+	case !up && peer != nil && g.leaderID == 0 && g.election.preVoteCount+g.election.termCount == 0:
+		// The successor may have failed together with the leader.
+		g.scheduleCampaign()
+	}
+}

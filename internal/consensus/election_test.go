@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+// No test here calls Tick: an election that follows a lost connection waits for no timeout.
+
+// newFailoverGroup returns five voters, of which node 1 leads, and the others in the order in which they campaign.
+func newFailoverGroup(t *testing.T) (g *testGroup, successorIDs []uint32) {
+	g = newTestGroup(t, 5)
+	for _, h := range g.hosts[1:] {
+		h.replica.SetPreferredNode(1)
+	}
+	g.startCampaign(1)
+	g.runUntilIdle(deliverAll)
+	successorIDs = []uint32{2, 3, 4, 5}
+	getPriority := func(nodeID uint32) uint64 { return g.hosts[1].replica.getPriority(uint64(nodeID), nodeID) }
+	slices.SortFunc(successorIDs, func(a, b uint32) int { return cmp.Compare(getPriority(a), getPriority(b)) })
+	return g, successorIDs
+}
+
+// reportLoss tells each of observerIDs in turn that its connection to nodeID has ended.
+func (g *testGroup) reportLoss(nodeID uint32, observerIDs ...uint32) {
+	for _, observerID := range observerIDs {
+		g.hosts[observerID].replica.HandlePeerChange(testLink{g, nodeID}, false)
+	}
+	g.runUntilIdle(func(m wire.Message) bool { return m.From != 1 && m.To != 1 })
+}
+
+func (g *testGroup) requireLeaderOfNextTerm(nodeID uint32) {
+	g.t.Helper()
+	require.True(g.t, g.hosts[nodeID].replica.IsReadyLeader(), "node %d leads", nodeID)
+	require.Equal(g.t, g.hosts[1].replica.GetTerm()+1, g.hosts[nodeID].replica.GetTerm())
+}
+
+func TestElection_StartsWhenAMajorityHasLostTheLeader(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	successor := g.hosts[successorIDs[0]].replica
+	// The other voters get this request for pre-votes while they still know the leader.
+	successor.HandlePeerChange(testLink{g, 1}, false)
+	successor.startCampaign()
+	g.reportLoss(1)
+	g.reportLoss(1, successorIDs[1])
+	for _, h := range g.hosts[1:] {
+		require.Equal(t, g.hosts[1].replica.GetTerm(), h.replica.GetTerm())
+	}
+	g.reportLoss(1, successorIDs[2])
+	g.requireLeaderOfNextTerm(successorIDs[0])
+}
+
+func TestElection_GoesToTheLongestLogIfTheSuccessorLags(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	// The messages are delivered in the order of the node IDs, so these two complete the successor's majority.
+	answerIDs := slices.Sorted(slices.Values(successorIDs[1:]))[:2]
+	g.submitOperation(1, "on three disks")
+	g.runUntilIdle(connectNodes(1, uint64(answerIDs[0]), uint64(answerIDs[1])))
+	g.submitOperation(1, "on two disks")
+	g.runUntilIdle(connectNodes(1, uint64(answerIDs[1])))
+	g.downNodeIDs = []uint32{1}
+	g.reportLoss(1, successorIDs...)
+	g.requireLeaderOfNextTerm(answerIDs[1])
+}
+
+func TestElection_SplitsNoVoteIfALateGrantFollowsTheDelegation(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	longestID := slices.Min(successorIDs[1:])
+	g.submitOperation(1, "on two disks")
+	g.runUntilIdle(connectNodes(1, uint64(longestID)))
+	g.downNodeIDs = []uint32{1}
+	g.reportLoss(1, successorIDs...)
+	g.requireLeaderOfNextTerm(longestID)
+}
+
+func TestElection_IsWonInTheNextRoundIfTheDelegationIsLost(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	g.submitOperation(1, "on two disks")
+	g.runUntilIdle(connectNodes(1, uint64(slices.Min(successorIDs[1:]))))
+	g.downNodeIDs = []uint32{1}
+	isDelivered := func(m wire.Message) bool { return m.Kind != wire.KindCampaign }
+	for _, nodeID := range successorIDs {
+		g.hosts[nodeID].replica.HandlePeerChange(testLink{g, 1}, false)
+	}
+	g.runUntilIdle(isDelivered)
+	g.hosts[successorIDs[0]].replica.startCampaign()
+	g.runUntilIdle(isDelivered)
+	g.requireLeaderOfNextTerm(successorIDs[0])
+}
+
+func TestElection_SkipsASuccessorThatFailsAfterTheLeader(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	g.downNodeIDs = []uint32{1}
+	g.reportLoss(1, successorIDs[1:]...)
+	g.downNodeIDs = []uint32{1, successorIDs[0]}
+	g.reportLoss(successorIDs[0], successorIDs[1:]...)
+	g.requireLeaderOfNextTerm(successorIDs[1])
+}
+
+func TestLeader_StepsDownWhenItLosesItsMajority(t *testing.T) {
+	g, _ := newFailoverGroup(t)
+	for _, nodeID := range []uint32{2, 3, 4} {
+		require.True(t, g.hosts[1].replica.IsLeader())
+		g.downNodeIDs = append(g.downNodeIDs, nodeID)
+		g.reportLoss(nodeID, 1)
+	}
+	require.False(t, g.hosts[1].replica.IsLeader())
+}
+
+func TestFollower_NamesTheCandidateUntilItsFirstEntry(t *testing.T) {
+	g, _ := newFailoverGroup(t)
+	require.NoError(t, g.hosts[1].replica.TransferLeadership(2))
+	g.runUntilIdle(func(m wire.Message) bool { return !IsFromLeader(m.Kind) })
+	require.EqualValues(t, 2, g.hosts[1].replica.GetCandidateNodeID())
+	g.hosts[2].replica.broadcastHeartbeat()
+	g.runUntilIdle(deliverAll)
+	require.Zero(t, g.hosts[1].replica.GetCandidateNodeID())
+}

@@ -1,0 +1,87 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// Link is a replica's view of another node. See transport.Peer.
+type Link interface {
+	// SendMessage encodes the message at once.
+	SendMessage(message *wire.Message)
+	// GetStream returns the stream for a shard's appends, or nil while the peer has offered none.
+	GetStream(shard uint32) *Stream
+	GetNodeID() uint32
+	Require()
+	GetLiveStoreID() uint64
+	GetFlags() transport.Flags
+	IsSuspect() bool
+}
+
+// Host does a replica's I/O. No method blocks, and none calls back into the
+// replica before it returns.
+type Host interface {
+	GetLink(nodeID uint32) Link
+	// GetRandom returns a uniformly distributed value.
+	GetRandom() uint64
+	// GetFormatVersion returns the format version that this node may write and send.
+	// It never decreases. Input may already have a higher one: see package format.
+	GetFormatVersion() uint32
+	// IsUnfit reports whether this node should not lead.
+	IsUnfit() bool
+	// IsLightlyLoaded reports whether the worker can afford more messages. It does not affect safety.
+	IsLightlyLoaded() bool
+	// IsThrottled reports whether the replica's disk must catch up before more entries are proposed.
+	IsThrottled(g *Group) bool
+	// IsFull reports whether a throttled replica cannot take even the entries in flight.
+	IsFull(g *Group) bool
+	// GetLogRoom returns the bytes of entries that the log can take. Unless it is positive, every replica is full.
+	GetLogRoom() int64
+
+	AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry)
+	// HoldResponse calls g.ReleaseResponse once all earlier appends are durable.
+	HoldResponse(g *Group, response wire.Message)
+	// LoadEntries reads part of [low, high) and calls g.FinishLoad.
+	LoadEntries(g *Group, low, high uint64)
+	// SendSnapshot transfers a snapshot and calls g.FinishSnapshot.
+	SendSnapshot(g *Group, to *nodev1.Member)
+	// RecordElection counts an election that a local replica won.
+	RecordElection(transferred bool)
+	// ReportDamage ends this store's part in Raft.
+	ReportDamage(err error)
+}
+
+// StateMachine is what a Group replicates. Its methods may call Propose and the Request methods.
+type StateMachine interface {
+	// ApplyEntry applies the data of the committed entry at the applied index. It is never empty.
+	// Between BeginProposals and EndLeadership these are the replica's own proposals, in order.
+	ApplyEntry(data []byte) error
+	// FinishApply follows a run of applied entries.
+	FinishApply()
+	// ResumeWork runs in each Process, after the state of the replica may have changed.
+	ResumeWork()
+	// HandleDeactivation follows Deactivate, which the replica also calls by itself.
+	HandleDeactivation()
+
+	BeginLeadership()
+	// BeginProposals reports that the leader has applied every entry of earlier terms.
+	BeginProposals()
+	// FlushProposal asks a ready leader to propose what it has collected.
+	FlushProposal()
+	// ConfirmRound reports that a majority has confirmed the rounds up to one that RequestConfirmation returned.
+	ConfirmRound(round uint64)
+	// EndLeadership discards the pending rounds. Unapplied proposals may still commit.
+	// successorNodeID is the target of a transfer, or 0.
+	EndLeadership(successorNodeID uint32)
+
+	// NeedsReadIndex reports whether a follower should send a request for a read index.
+	NeedsReadIndex() bool
+	// RecordReadIndexRequest reports that the request with this sequence number is being sent.
+	RecordReadIndexRequest(sequence uint64)
+	// HandleReadIndex delivers an index that covers every commit before the requests up to sequence.
+	HandleReadIndex(sequence, index uint64)
+}

@@ -1,0 +1,5 @@
+//go:build invariants
+
+package consensus
+
+const checksInvariants = true

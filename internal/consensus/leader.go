@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/fifo"
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	// isReady is set once an entry of this term has been applied.
+	isReady bool
+
+	// confirmations wait for their round, in order.
+	confirmations fifo.Queue[confirmation]
+	// localRound is the last result of RequestConfirmation.
+	round, localRound uint64
+	needsRound        bool
+
+	// firstIndex is the term's first entry.
+	firstIndex uint64
+	// mayCommit is set when an acknowledgement is beyond the commit index.
+	mayCommit bool
+	// overdueTicks counts the heartbeats since the last check of the quorum.
+	overdueTicks int
+
+	// finishChange is not nil while a membership change is proposed.
+	finishChange func(error)
+	// changeEndIndex is the entry with which a majority stores the change's commit.
+	changeEndIndex uint64
+	// firstCommit is the commit index that a majority stores with the term's first entry.
+	firstCommit uint64
+	transfer    transfer
+
+	// hasThrottledMajority is set if a commit needs a follower that is throttled.
+	hasThrottledMajority bool
+
+	// The values at the previous tick.
+	tickLastIndex, tickRound uint64
+}
+
+// beginLeadership drops the library. Its term and vote are in the log, because no vote was requested before.
+func (g *Group) beginLeadership() {
+	g.library, g.needsReady = nil, false
+	g.leader = &leadership{firstIndex: g.log.lastIndex + 1, firstCommit: g.hardState.Commit}
+	for index := range g.members {
+		g.members[index].progress = newProgress(g.leader.firstIndex)
+	}
+	g.appendEntry(raftpb.EntryNormal, nil)
+	g.machine.BeginLeadership()
+	g.host.RecordElection(g.election.transferTerm == g.term)
+	g.logger.Debug("became leader", "shard", g.shard, "term", g.term)
+}
+
+func (g *Group) endLeadership() {
+	ended := g.leader
+	g.leader = nil
+	g.machine.EndLeadership(ended.transfer.nodeID)
+	if ended.finishChange != nil {
+		ended.finishChange(ErrNotLeader)
+	}
+}
+
+// stepDown makes the leader a follower without a leader, in the same term.
+func (g *Group) stepDown() {
+	g.role, g.leaderID = raft.StateFollower, 0
+	g.endLeadership()
+}
+
+// Propose appends an entry to the log of a ready leader. data must not be empty, and must not change.
+func (g *Group) Propose(data []byte) { g.appendEntry(raftpb.EntryNormal, data) }
+
+// finishProposal runs after an entry of the current term was applied.
+func (g *Group) finishProposal(entry *raftpb.Entry) {
+	switch l := g.leader; {
+	case !l.isReady:
+		l.isReady, g.caughtUp = true, true
+		g.machine.BeginProposals()
+		if g.changeIndex > l.firstCommit {
+			l.finishChange = func(error) {}
+			g.storeChangeCommit()
+		}
+	case entry.GetType() != raftpb.EntryNormal:
+		g.storeChangeCommit()
+	case g.appliedIndex == l.changeEndIndex:
+		finish := l.finishChange
+		l.finishChange = nil
+		finish(nil)
+	}
+}
+
+// storeChangeCommit appends an empty entry after a membership change, because a commit
+// index is stored only with a later entry. Without one, a restarted replica
+// would return to the old membership, and need a removed voter.
+func (g *Group) storeChangeCommit() {
+	g.broadcastHeartbeat()
+	g.appendEntry(raftpb.EntryNormal, nil)
+	g.leader.changeEndIndex = g.log.lastIndex
+}
+
+// tickLeader sends heartbeats only when something is overdue, so neither an
+// idle shard nor a busy one pays for them.
+func (g *Group) tickLeader() (busy bool) {
+	l := g.leader
+	idle := g.log.lastIndex == l.tickLastIndex
+	// A follower's report that its throttling has ended may be lost.
+	overdue := g.updateThrottledMajority() || !g.HasLiveMajority() || l.transfer.started
+	if l.confirmations.GetCount() > 0 && l.confirmations.Peek().round <= l.tickRound {
+		// A stream's acknowledgement waits for the follower's disk, and these messages do not.
+		overdue, l.needsRound = true, true
+		g.beginRound()
+		g.sendConfirmations(true)
+	}
+	g.rankFollowers()
+	announcement := g.newStreamRecord(nil)
+	for index := range g.members {
+		follower := &g.members[index]
+		follower.snapshotDelay = max(follower.snapshotDelay-1, 0)
+		if follower.link == nil || !follower.isLive() || follower.receivesSnapshot {
+			continue
+		}
+		stalled, lacksCommit := follower.Match < l.tickLastIndex && !follower.advanced, idle && follower.commitIndex < g.hardState.Commit
+		overdue = overdue || stalled || (lacksCommit && (follower.awaitsCommit || !g.streamRecord(index, &announcement)))
+		busy = busy || lacksCommit || follower.Match < g.log.lastIndex
+		follower.awaitsCommit = lacksCommit
+		follower.advanced = false
+	}
+	l.tickLastIndex, l.tickRound = g.log.lastIndex, l.round
+	busy = g.tickTransfer() || busy || overdue || !idle || l.confirmations.GetCount() > 0
+	if overdue {
+		if l.overdueTicks = (l.overdueTicks + 1) % stableTicks; l.overdueTicks == 0 && !g.checkQuorum() {
+			g.stepDown()
+			g.scheduleCampaign()
+		}
+		g.broadcastHeartbeat()
+	}
+	return busy
+}

@@ -1,0 +1,131 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+// throttledTicks is how long a leader that cannot flush keeps the leadership. It then waits up to twice as long to get
+// it back. A bulk load throttles every node in turn for shorter times, and moving leaders then only adds load.
+const throttledTicks = 3 * stableTicks
+
+// transfer is a leadership transfer. New requests wait from its start, and the
+// target is told only when nothing is in flight, so no outcome becomes unknown.
+type transfer struct {
+	// nodeID is the target, or 0.
+	nodeID  uint32
+	started bool
+
+	ticks, cooldownTicks, throttledTicks int
+}
+
+// TransferLeadership starts to hand the leadership to the voter on a node.
+func (g *Group) TransferLeadership(nodeID uint32) error {
+	if !g.IsReadyLeader() {
+		return ErrNotLeader
+	}
+	if nodeID == g.nodeID || g.leader.transfer.nodeID != 0 {
+		return nil
+	}
+	if target := g.findMemberOnNode(nodeID); target == nil || !g.canLead(target, g.leader.tickLastIndex) {
+		return fmt.Errorf("%w: node %d has no live voter of shard %d that has caught up", ErrRefused, nodeID, g.shard)
+	}
+	g.leader.transfer = transfer{nodeID: nodeID}
+	return nil
+}
+
+// IsTransferring reports whether a leader must not propose, because it hands its leadership over.
+func (g *Group) IsTransferring() bool { return g.leader != nil && g.leader.transfer.nodeID != 0 }
+
+// canLead reports whether a follower is fit, and keeps up with the log.
+func (g *Group) canLead(follower *member, recentIndex uint64) bool {
+	return follower.isFitVoter() && !follower.throttled && follower.Match > 0 && follower.Match+maxLagEntries >= recentIndex
+}
+
+// advanceTransfer tells the target to campaign once every proposal is applied and the target has the log.
+func (g *Group) advanceTransfer() {
+	l := g.leader
+	if l.transfer.nodeID == 0 || l.transfer.started || g.appliedIndex != g.log.lastIndex || l.finishChange != nil {
+		return
+	}
+	if target := g.findMemberOnNode(l.transfer.nodeID); target != nil && target.Match == g.log.lastIndex {
+		l.transfer.started, l.transfer.ticks = true, 0
+		g.sendMessage(target.link, wire.Message{Kind: kindTimeoutNow, To: target.id, Term: g.term})
+	}
+}
+
+// tickTransfer abandons a transfer that failed, and starts one if another replica should lead.
+func (g *Group) tickTransfer() (busy bool) {
+	t := &g.leader.transfer
+	if t.nodeID != 0 {
+		t.ticks++
+		if target := g.findMemberOnNode(t.nodeID); target == nil || !target.isLive() || t.ticks >= stableTicks || (!t.started && t.ticks > retryTicks) {
+			*t = transfer{cooldownTicks: stableTicks}
+		}
+		return true
+	}
+	if t.throttledTicks++; !g.host.IsThrottled(g) {
+		t.throttledTicks = 0
+	}
+	if t.cooldownTicks > 0 || !g.IsReadyLeader() {
+		t.cooldownTicks = max(t.cooldownTicks-1, 0)
+		return true
+	}
+	if g.host.IsUnfit() || t.throttledTicks >= throttledTicks {
+		t.nodeID = g.chooseSuccessor()
+		return true
+	}
+	return g.tickPreferredMembers() || t.throttledTicks > 0
+}
+
+// tickPreferredMembers starts a transfer to the best member that should lead instead of this one,
+// once that is stable, and reports whether any such member is live. In a concentrated copyset those
+// are all members with a better priority, because the successor loses the election of a shard that it lags in.
+func (g *Group) tickPreferredMembers() (isAnyLive bool) {
+	ownPriority := g.getPriority(g.id, g.nodeID)
+	bestPriority := ownPriority
+	for index := range g.members {
+		other := &g.members[index]
+		priority := g.getPriority(other.id, other.nodeID)
+		if priority >= ownPriority || priority > 0 && !g.isConcentrated || other.link == nil || !other.isLive() {
+			continue
+		}
+		isAnyLive = true
+		if other.throttled {
+			// The delay is proportional, because a busy node is throttled briefly at many flushes.
+			other.fitTicks = max(other.fitTicks-2, -2*throttledTicks)
+			continue
+		}
+		if other.fitTicks++; !g.canLead(other, g.hardState.Commit) || other.link.GetFlags()&transport.FlagReady == 0 {
+			other.fitTicks = min(other.fitTicks, 0)
+		}
+		// The shard ID spreads a node's transfers over a second.
+		if other.fitTicks >= stableTicks+int(g.shard)%stableTicks && priority < bestPriority {
+			g.leader.transfer.nodeID, bestPriority = other.nodeID, priority
+		}
+	}
+	return isAnyLive
+}
+
+// chooseSuccessor returns the node of the fit voter with the best priority, or 0.
+func (g *Group) chooseSuccessor() uint32 {
+	var best *member
+	for index := range g.members {
+		candidate := &g.members[index]
+		if g.canLead(candidate, g.hardState.Commit) &&
+			(best == nil || g.getPriority(candidate.id, candidate.nodeID) < g.getPriority(best.id, best.nodeID)) {
+			best = candidate
+		}
+	}
+	if best == nil {
+		return 0
+	}
+	return best.nodeID
+}
+
+// CanHandOver reports whether this replica leads and another one could.
+func (g *Group) CanHandOver() bool {
+	return g.leader != nil && (g.leader.transfer.nodeID != 0 || g.chooseSuccessor() != 0)
+}

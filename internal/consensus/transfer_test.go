@@ -1,0 +1,36 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/transport"
+)
+
+type readyLink struct{ Link }
+
+func (l readyLink) GetFlags() transport.Flags { return l.Link.GetFlags() | transport.FlagReady }
+
+// countTicksUntilTransfer returns the tick at which the leader begins a transfer to its preferred member.
+func countTicksUntilTransfer(t *testing.T, isThrottled func(tick int) bool) (tick int) {
+	_, leader := newLedGroup(t)
+	preferred := leader.findMemberOnNode(2)
+	preferred.link = readyLink{preferred.link}
+	leader.SetPreferredNode(2)
+	for preferred.fitTicks = 0; !leader.IsTransferring(); leader.tickTransfer() {
+		tick++
+		require.Less(t, tick, 100*stableTicks, "no transfer")
+		preferred.throttled = isThrottled(tick)
+	}
+	require.False(t, preferred.throttled)
+	return tick
+}
+
+func TestPreferredMember_WaitsInProportionToItsThrottling(t *testing.T) {
+	normalTicks := countTicksUntilTransfer(t, func(int) bool { return false })
+	require.Less(t, countTicksUntilTransfer(t, func(tick int) bool { return tick%10 == 0 }), 2*normalTicks)
+	for duration, expectedDelay := range map[int]int{throttledTicks / 2: throttledTicks, 10 * throttledTicks: 2 * throttledTicks} {
+		require.Equal(t, duration+expectedDelay+normalTicks, countTicksUntilTransfer(t, func(tick int) bool { return tick <= duration }))
+	}
+}

@@ -1,0 +1,53 @@
+package discovery_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/dorellpay/onelog/internal/discovery"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
+)
+
+// startTwoClusters returns a finder that reaches a second cluster of the same name
+// at the address "other".
+func startTwoClusters(t *testing.T) (finder discovery.Finder, first, second *servertest.Cluster) {
+	first, second = servertest.StartCluster(t), servertest.StartCluster(t)
+	topology := second.Topology.Load().CloneVT()
+	topology.ClusterId++
+	second.Topology.Store(topology)
+	return discovery.Finder{Dial: func(address string) (*grpc.ClientConn, error) {
+		if address == "other" {
+			return rpc.Dialer{Network: second.Network}.Dial(servertest.GetAddress(1))
+		}
+		return rpc.Dialer{Network: first.Network}.Dial(address)
+	}}, first, second
+}
+
+func TestFindCluster_RefusesSlowEndpointOfAnotherCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, _, second := startTwoClusters(t)
+		second.Nodes[1].Process.SetPaused(true)
+		time.AfterFunc(2*time.Second, func() { second.Nodes[1].Process.SetPaused(false) })
+		_, err := finder.FindCluster(t.Context(), []string{servertest.GetAddress(1), "other"})
+		require.ErrorContains(t, err, "different clusters")
+	})
+}
+
+func TestFindCluster_SucceedsBeforeItsDeadlineWhileEndpointsAreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, first, second := startTwoClusters(t)
+		first.Nodes[2].Process.SetPaused(true)
+		second.Nodes[1].Process.SetPaused(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		routing, err := finder.FindCluster(ctx, []string{servertest.GetAddress(1), servertest.GetAddress(2), "other"})
+		require.NoError(t, err)
+		require.Equal(t, first.Topology.Load().ClusterId, routing.ClusterId)
+	})
+}

@@ -1,0 +1,32 @@
+package jsonapi
+
+import (
+	"bytes"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// refuseNull refuses a valid document that contains null. protojson takes a null
+// field for an absent one, which would drop a bound, a condition or a TTL, and
+// JavaScript encodes NaN and Infinity as null.
+func refuseNull(document []byte) *onelogv1.Error {
+	if !bytes.Contains(document, []byte("null")) {
+		return nil
+	}
+	// The decoder reads a bytes.Buffer without a copy.
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(document), jsontext.AllowDuplicateNames(true))
+	for {
+		token, err := decoder.ReadToken()
+		switch {
+		case err != nil:
+			return request.NewInvalidError("invalid JSON: %.200v", err)
+		case token.Kind() == 'n':
+			return request.NewInvalidError("%.100s is null: give it a value or omit the field (JavaScript encodes NaN and Infinity as null)", decoder.StackPointer())
+		case decoder.StackDepth() == 0:
+			return nil
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// A response that does not fit the session table is stored as a session record,
+// which expires with its request. The table then holds a marker, which is an
+// empty response: either under the request's own identity or, if the table is
+// full, under overflowClientID. Only a request that has a marker looks for a record.
+const (
+	// sessionRecordVersion is the format version that has session records.
+	sessionRecordVersion = 2
+	maxTableResponseSize = 1 << 10
+	maxSessionTableSize  = 4 << 20
+	// overflowClientID is no client's ID. Its session is a marker for all requests.
+	overflowClientID = 0
+)
+
+func (t *sessionTable) getOverflowExpiry() uint64 {
+	if overflow := t.sessions[overflowClientID]; overflow != nil {
+		return overflow.expiresAt
+	}
+	return 0
+}
+
+func (t *Task) appendSessionKey(buffer []byte) []byte {
+	buffer = keyspace.AppendKey(buffer, t.slot, keyspace.KindSession, nil)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, t.Request.Session.ClientId), t.Request.Session.Sequence)
+}
+
+// findSessionResponse returns the response to a request that must not execute,
+// or nil. isResolved is false if Task.FetchRecords must run first.
+func (e *Evaluator) findSessionResponse(task *Task, scratch *Scratch) (response *onelogv1.Response, isResolved bool) {
+	identity, index := task.Request.Session, len(task.Request.Operations)
+	response = e.checkSession(identity)
+	isMarker := response != nil && response.Outcome == onelogv1.Outcome_OUTCOME_UNSPECIFIED
+	if !isMarker && e.overflowExpiry <= e.time.Deadline {
+		return response, true
+	}
+	if len(task.lookups) == index {
+		task.lookups = append(task.lookups, lookup{})
+		if !e.state.resolveRecords(task, e.overlay, &e.time, e.time.Deadline, scratch) {
+			return nil, false
+		}
+		clearRewoundRecords(&e.time, task, scratch.records)
+	}
+	if stored := scratch.records[index]; stored.Version != 0 && !e.time.HasExpired(keyspace.KindSession, stored) {
+		return decodeResponse(stored.Value), true
+	} else if isMarker {
+		return NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+			fmt.Sprintf("the result of sequence %d has expired at shard time %d", identity.Sequence, e.time.Deadline)), true
+	}
+	return response, true
+}
+
+// storeSessionResponse logs scratch.response as the result of task.
+func (e *Evaluator) storeSessionResponse(task *Task, scratch *Scratch) {
+	identity, response := task.Request.Session, scratch.response
+	isFull := e.state.sessions.size > maxSessionTableSize
+	if (isFull || len(response) > maxTableResponseSize) && e.host.GetFormatVersion() >= sessionRecordVersion {
+		scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: e.getTimeEpoch(), ExpiresAt: identity.ExpiresAtMs, Value: response})
+		e.addRecord(task, len(task.Request.Operations), scratch)
+		if isFull {
+			e.extendOverflow(identity.ExpiresAtMs)
+			return
+		}
+		response = nil
+	}
+	e.entry = appendResultEffect(e.entry, &effect{
+		clientID:        identity.ClientId,
+		sequence:        identity.Sequence,
+		firstUnanswered: min(identity.FirstUnanswered, identity.Sequence),
+		expiresAt:       identity.ExpiresAtMs,
+		response:        response,
+	}, e.time.Deadline)
+	e.pendingResults[sessionKey{identity.ClientId, identity.Sequence}] = e.entry[len(e.entry)-len(response):]
+}
+
+func (e *Evaluator) extendOverflow(expiresAt uint64) {
+	if expiresAt > e.overflowExpiry {
+		e.overflowExpiry = expiresAt
+		e.entry = appendResultEffect(e.entry, &effect{clientID: overflowClientID, expiresAt: expiresAt}, e.time.Deadline)
+	}
+}

@@ -1,0 +1,133 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// maxRewindCount bounds a shard's state. At the limit, deadline time stands still instead.
+const maxRewindCount = 16
+
+// Host is the node of an Evaluator.
+type Host interface {
+	// GetElapsedMilli returns monotonic milliseconds.
+	GetElapsedMilli() int64
+	GetFormatVersion() uint32
+}
+
+// ObserveTime notes the monotonic time by which the last entry was applied. If the
+// replica becomes leader, retention time continues from there, so a later call only
+// keeps records longer.
+func (s *State) ObserveTime(elapsed int64) {
+	if !s.isTimeObserved {
+		s.observedAt, s.isTimeObserved = elapsed, true
+	}
+}
+
+// CanRewind reports whether a leader on host may set deadline time back.
+func CanRewind(time *shardtime.Time, host Host) bool {
+	return hasTwoClocks(time, host) && len(time.Rewinds) < maxRewindCount
+}
+
+// hasTwoClocks also trusts the log, which can be newer than the node's topology.
+func hasTwoClocks(time *shardtime.Time, host Host) bool {
+	return time.NeedsFormatVersion2() || host.GetFormatVersion() >= 2
+}
+
+// getMeasuredTime returns the present measured time, which is later than e.measuredTime while an entry stays open.
+func (e *Evaluator) getMeasuredTime() uint64 {
+	return e.measuredTime + uint64(e.host.GetElapsedMilli()-e.measuredAt)
+}
+
+// advanceTime sets the time of a new entry. now is cluster time, or 0 if that is
+// unknown. It reports whether the entry must carry the retention lag.
+//
+// Retention time never passes e.measuredTime. It may stay behind, so that jitter of
+// cluster time does not change the lag in every entry.
+func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
+	time, elapsed := &e.time, e.host.GetElapsedMilli()
+	e.measuredTime, e.measuredAt = e.getMeasuredTime(), elapsed
+	isFirstEntry := time.Deadline == 0
+	rewinds := now != 0 && now+clock.MaxDeviationMs < time.Deadline && CanRewind(time, e.host)
+	if rewinds {
+		e.lastVersion++
+		if e.overflowExpiry <= time.Deadline {
+			e.overflowExpiry = 0
+		}
+	}
+	if now > time.Deadline || rewinds {
+		time.SetDeadline(now, e.lastVersion)
+	}
+	if isFirstEntry || !rewinds && !hasTwoClocks(time, e.host) {
+		e.measuredTime = time.Deadline
+		return false
+	}
+	lag := int64(time.Deadline - e.measuredTime)
+	if setsLag = rewinds || lag > time.RetentionLag; setsLag {
+		time.RetentionLag = lag
+	}
+	return setsLag
+}
+
+// applyTime repeats the effect of advanceTime.
+func (s *State) applyTime(reader *entryReader) {
+	s.isTimeObserved = false
+	if reader.flags&flagLag != 0 {
+		s.time.RetentionLag = reader.retentionLag
+	} else if reader.shardTime <= s.time.Deadline {
+		return
+	}
+	if reader.shardTime < s.time.Deadline {
+		s.lastVersion++
+		// Replicas sweep at different times, and an expired session must not return on some.
+		s.sessions.nextSweep = 0
+		s.sessions.sweepExpired(s.time.Deadline)
+		s.sessions.nextSweep = 0
+	}
+	s.time.SetDeadline(reader.shardTime, s.lastVersion)
+}
+
+// getTimeEpoch returns a version that every later rewind covers, and no earlier
+// one, because a rewind takes a version for itself.
+func (e *Evaluator) getTimeEpoch() uint64 { return e.lastVersion + 1 }
+
+// checkSessionExpiry refuses a session whose result the shard may have dropped, or
+// would have to keep too long.
+func (e *Evaluator) checkSessionExpiry(identity *onelogv1.Session) (response *onelogv1.Response) {
+	expiresAt, deadline := identity.ExpiresAtMs, e.time.Deadline
+	switch {
+	case expiresAt <= deadline:
+		response = NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+			fmt.Sprintf("session expires_at_ms %d is behind shard time %d", expiresAt, deadline))
+	case expiresAt > deadline+maxSessionLifetimeMs:
+		response = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_INVALID,
+			fmt.Sprintf("session expires_at_ms %d is more than one hour after shard time %d", expiresAt, deadline))
+	case e.time.HasExpired(keyspace.KindSession, keyspace.Record{Version: identity.TimeEpoch, ExpiresAt: expiresAt}):
+		response = NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+			fmt.Sprintf("shard time had passed session expires_at_ms %d, and was set back after time_epoch %d", expiresAt, identity.TimeEpoch))
+	default:
+		return nil
+	}
+	// A forwarding node of format version 1 would not remove it after an unknown outcome.
+	if hasTwoClocks(&e.time, e.host) {
+		response.Error.ShardTime = &onelogv1.ShardTime{TimeMs: deadline, Epoch: e.getTimeEpoch()}
+	}
+	return response
+}
+
+// clearRewoundRecords removes the data records that had expired before a rewind,
+// so that deadline time alone decides about the others.
+func clearRewoundRecords(time *shardtime.Time, task *Task, records []keyspace.Record) {
+	if len(time.Rewinds) == 0 {
+		return
+	}
+	for index, operation := range task.Request.Operations {
+		if len(operation.Imported.GetIdempotencyKey()) == 0 && time.HasExpired(keyspace.KindData, records[index]) {
+			records[index] = keyspace.Record{}
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// logTail holds the entries that commit while a snapshot is transferred. The receiver copies
+// them from the source's log as they commit, so a transfer of any length pins no log, and
+// ends within the leader's retention. They bypass the snapshot rate, as replication does.
+//
+// After any error the replica starts from the last flushed state, and Raft continues from there.
+type logTail struct {
+	store  *store
+	source *snapshotSource
+	spool  *engine.Spool
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	start    sync.Once
+	receiver sync.WaitGroup
+}
+
+// newLogTail returns an empty tail, which the caller closes.
+func (s *store) newLogTail(ctx context.Context, source *snapshotSource) *logTail {
+	t := &logTail{store: s, source: source, spool: s.engine.NewSpool()}
+	t.ctx, t.cancel = context.WithCancel(ctx)
+	return t
+}
+
+func (t *logTail) close() {
+	t.cancel()
+	t.receiver.Wait()
+	t.spool.Close()
+}
+
+// startReceiving spools the entries after state.
+func (t *logTail) startReceiving(state *nodev1.AppliedState) error {
+	t.start.Do(func() { t.receiver.Go(func() { t.reportError(t.receiveEntries(state.Index)) }) })
+	return nil
+}
+
+func (t *logTail) reportError(err error) {
+	if err != nil && t.ctx.Err() == nil {
+		t.store.logger.Warn("the log tail of a snapshot is incomplete", "shard", t.source.target.ShardId, "peer_node_id", t.source.member.NodeId, "error", err)
+	}
+}
+
+func (t *logTail) receiveEntries(snapshotIndex uint64) error {
+	stream, err := t.source.client.ReadLogTail(t.ctx, t.source.newRequest(snapshotIndex))
+	if err != nil {
+		return err
+	}
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		message, err := batch.MarshalVT()
+		if err != nil {
+			return err
+		}
+		if err := t.spool.AppendMessage(message); err != nil {
+			return err
+		}
+	}
+}
+
+// applyEntries flushes the spooled entries on top of the installed snapshot, while the replica is
+// suspended. It returns the state that the engine then has. reportProgress follows each flush.
+func (t *logTail) applyEntries(flushed *nodev1.AppliedState, reportProgress func()) *nodev1.AppliedState {
+	for isDrained := false; !isDrained; reportProgress() {
+		request, err := t.readFlushRequest(flushed)
+		if isDrained = errors.Is(err, io.EOF); isDrained {
+			if err = nil; request.State.Index == flushed.Index {
+				break
+			}
+		}
+		if err == nil {
+			err = t.store.checkReadError(t.store.engine.Flush(t.ctx, []engine.FlushRequest{request}))
+		}
+		if err != nil {
+			t.reportError(err)
+			break
+		}
+		flushed = request.State
+	}
+	return flushed
+}
+
+// readFlushRequest applies entries to a new memtable, up to the size at which a replica
+// flushes. With io.EOF, the request is valid and has every entry that was spooled.
+func (t *logTail) readFlushRequest(flushed *nodev1.AppliedState) (request engine.FlushRequest, err error) {
+	state, err := kv.NewState(flushed)
+	if err != nil {
+		return request, err
+	}
+	shard, position := t.source.target.ShardId, flushed.CloneVT()
+	maxSize := t.store.getWorker(shard).flusher.shardTrigger.memtable
+	for appliedSize := 0; err == nil && int64(appliedSize) < maxSize; {
+		var message []byte
+		if message, err = t.spool.ReadMessage(); err == nil {
+			appliedSize, err = appliedSize+len(message), applyBatch(message, state, position)
+		}
+	}
+	next := state.Export()
+	next.Index, next.Term, next.Membership, next.ReplicaId = position.Index, position.Term, position.Membership, position.ReplicaId
+	return engine.FlushRequest{Span: keyspace.GetSpan(shard, t.store.shardCount), Table: state.FreezeMemtable(), State: next}, err
+}
+
+// applyBatch applies an encoded EntryBatch to state, and to the index, term and membership of position.
+func applyBatch(message []byte, state *kv.State, position *nodev1.AppliedState) error {
+	batch := &nodev1.EntryBatch{}
+	if err := batch.UnmarshalVTUnsafe(message); err != nil {
+		return err
+	}
+	entries, err := snapshot.DecodeEntries(batch, position.Index+1)
+	for _, entry := range entries {
+		if position.Index, position.Term = entry.GetIndex(), entry.GetTerm(); entry.GetType() != raftpb.EntryNormal {
+			_, position.Membership, err = consensus.DecodeMembershipChange(entry.Data)
+		} else if len(entry.Data) > 0 {
+			_, err = state.ApplyEntry(entry.Data)
+		}
+		if err != nil {
+			return fmt.Errorf("apply index %d: %w", position.Index, err)
+		}
+	}
+	return err
+}
+
+// sendLogTail sends a replica's entries as they commit, until ctx ends or the log has truncated the next one.
+func (s *store) sendLogTail(ctx context.Context, request *nodev1.ReplicaRequest, send func(*nodev1.EntryBatch) error) error {
+	for nextIndex := request.Index + 1; ; {
+		pollTime := time.Now()
+		lastIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) {
+			if err := s.checkSource(request, hosted); err != nil {
+				return 0, err
+			}
+			return hosted.GetStoredCommitIndex(nextIndex)
+		})
+		if err != nil {
+			return err
+		}
+		for nextIndex <= lastIndex {
+			entries, err := s.log.ReadEntries(request.ShardId, nextIndex, lastIndex+1, loadBytes)
+			if err != nil {
+				return s.checkReadError(err)
+			}
+			if err := send(snapshot.EncodeEntries(entries)); err != nil {
+				return err
+			}
+			nextIndex += uint64(len(entries))
+		}
+		if err := clock.Sleep(ctx, time.Until(pollTime.Add(consensus.TickInterval))); err != nil {
+			return err
+		}
+	}
+}

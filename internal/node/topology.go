@@ -1,0 +1,49 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// writeTopology gives the file the topology's reserved format version. A start
+// reads the file before it opens the store, so an older release refuses the
+// directory and changes nothing.
+func (d directory) writeTopology(topology *nodev1.Topology) error {
+	payload, err := topology.MarshalVT()
+	if err != nil {
+		return err
+	}
+	// A version that this release does not support is marked after the upgrade.
+	return disk.WriteFile(d.fs, d.joinPath(topologyName), getFileVersion(topology), payload)
+}
+
+func getFileVersion(topology *nodev1.Topology) uint32 {
+	return min(format.GetReservedVersion(topology), format.CurrentVersion)
+}
+
+func (d directory) loadTopology() (*nodev1.Topology, error) {
+	path := d.joinPath(topologyName)
+	payload, fileVersion, err := disk.ReadVersionedFile(d.fs, path, format.CurrentVersion)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", err, disk.ErrCorrupt)
+	} else if err != nil {
+		return nil, err
+	}
+	topology := &nodev1.Topology{}
+	if err := topology.UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("decode %s: %w: %w", path, err, disk.ErrCorrupt)
+	}
+	// An older release stores a reservation without marking the file.
+	if fileVersion < getFileVersion(topology) {
+		err = d.writeTopology(topology)
+	}
+	return topology, err
+}
+
+// GetFormatVersion implements shard.Host.
+func (w *worker) GetFormatVersion() uint32 { return format.GetVersion(w.store.node.LoadTopology()) }

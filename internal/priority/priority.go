@@ -1,0 +1,2 @@
+// Package priority keeps background work from delaying requests.
+package priority

@@ -1,0 +1,120 @@
+package router_test
+
+import (
+	"context"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func (f fixture) submitWriteToEachShard(timeout time.Duration) (responses []<-chan *onelogv1.Response) {
+	for shard := range uint32(servertest.ShardCount) {
+		responses = append(responses, f.submitWrites(shard+1, 1, timeout))
+	}
+	return responses
+}
+
+func TestSubmit_ProbesForOneShardOfASlowLeader(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(1900*time.Millisecond, a.Apply) })
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Minute))
+		singleCount := f.client.GetStats().ProbeCount
+		require.Positive(t, singleCount)
+		for _, response := range f.submitWriteToEachShard(time.Minute) {
+			requireAppliedBy(t, 1, <-response)
+		}
+		require.LessOrEqual(t, f.client.GetStats().ProbeCount-singleCount, singleCount+1)
+	})
+}
+
+func TestSubmit_FindsOneShardThatLeftASlowLeader(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		const movedShard = servertest.ShardCount
+		f.SetHandler(func(a servertest.Attempt) {
+			switch {
+			case a.NodeID == 1:
+			case a.Shard == movedShard:
+				servertest.NewLeaderHandler(3)(a)
+			default:
+				servertest.NewLeaderHandler(1)(a)
+			}
+		})
+		requireAppliedBy(t, 3, <-f.submitWriteToEachShard(2100 * time.Millisecond)[movedShard-1])
+	})
+}
+
+func TestLink_DoesNotRedialANodeThatNoCallNeeds(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.Kill()
+		f.SetHandler(servertest.NewLeaderHandler(2))
+		requireAppliedBy(t, 2, f.sendWrite(1, time.Second))
+		time.Sleep(time.Second)
+		connectionCount := f.client.GetStats().ConnectionCount
+		for range 10 {
+			time.Sleep(time.Second)
+			requireAppliedBy(t, 2, f.sendWrite(1, time.Second))
+		}
+		require.Equal(t, connectionCount, f.client.GetStats().ConnectionCount)
+	})
+}
+
+func TestDo_SendsNoProbesOrPingsWhileEveryRequestIsEquallySlow(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(600*time.Millisecond, a.Apply) })
+		sendWrites := func() client.Stats {
+			for range 20 {
+				requireAppliedBy(t, 1, f.sendWrite(1, time.Minute))
+			}
+			return f.client.GetStats()
+		}
+		first, second := sendWrites(), sendWrites()
+		require.Equal(t, first.ProbeCount, second.ProbeCount)
+		require.Equal(t, first.PingCount, second.PingCount)
+	})
+}
+
+func TestDo_RarelyDialsWhileTheProcessHasNoDescriptor(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		var isAtLimit atomic.Bool
+		var dialCount atomic.Int64
+		f.Topology.Load().FormatVersion = 2
+		limited, err := client.New(t.Context(), client.Config{
+			Endpoints: []string{servertest.GetAddress(1)},
+			DialContext: func(ctx context.Context, address string) (net.Conn, error) {
+				if !isAtLimit.Load() {
+					return f.Network.Dial(ctx, address)
+				}
+				dialCount.Add(1)
+				return nil, os.NewSyscallError("socket", syscall.EMFILE)
+			},
+		})
+		require.NoError(t, err)
+		defer limited.Close()
+		isAtLimit.Store(true)
+		response := limited.Do(f.newContext(9*time.Second), newIncrement(1))
+		require.Contains(t, response.Error.GetMessage(), syscall.EMFILE.Error())
+		require.LessOrEqual(t, dialCount.Load(), int64(5*servertest.NodeCount))
+	})
+}
+
+func TestDo_TriesTheSuccessorOfASilentLeaderWithoutAProbe(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.PowerOff()
+		f.SetHandler(servertest.NewLeaderHandler(3))
+		requireAppliedBy(t, 3, f.sendWrite(1, time.Second))
+		probeCount := f.client.GetStats().ProbeCount
+		requireAppliedBy(t, 3, f.sendWrite(2, time.Second))
+		f.SetHandler(servertest.NewLeaderHandler(2))
+		requireAppliedBy(t, 2, f.sendWrite(3, time.Second))
+		require.Equal(t, probeCount, f.client.GetStats().ProbeCount)
+	})
+}

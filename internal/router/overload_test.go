@@ -1,0 +1,160 @@
+package router_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// serveInOrder makes the leader answer one write per millisecond, from startTime on. It drops none.
+func (f fixture) serveInOrder(startTime time.Time) {
+	f.handleWrites(func(a servertest.Attempt) {
+		startTime = time.Now().Add(max(time.Until(startTime), 0) + time.Millisecond)
+		time.AfterFunc(time.Until(startTime), a.Apply)
+	})
+}
+
+// loadResult has the sorted latencies of a load's writes.
+type loadResult struct{ applied, failed []time.Duration }
+
+// offerLoad submits countPerStep writes every 5 ms. The result is complete once they have ended.
+func (f fixture) offerLoad(countPerStep int, duration, timeout time.Duration) (getResult func() loadResult) {
+	var mutex sync.Mutex
+	var pending sync.WaitGroup
+	var result loadResult
+	message := newIncrement(1)
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(5 * time.Millisecond) {
+		ctx, startTime := f.newContext(timeout), time.Now()
+		pending.Add(countPerStep)
+		for range countPerStep {
+			f.client.Submit(ctx, message, func(response *onelogv1.Response) {
+				defer pending.Done()
+				mutex.Lock()
+				defer mutex.Unlock()
+				if response.Error == nil {
+					result.applied = append(result.applied, time.Since(startTime))
+				} else {
+					result.failed = append(result.failed, time.Since(startTime))
+				}
+			})
+		}
+	}
+	return func() loadResult {
+		pending.Wait()
+		slices.Sort(result.applied)
+		slices.Sort(result.failed)
+		return result
+	}
+}
+
+func TestSubmit_BoundsDelayAtThreeTimesCapacityAndRecovers(t *testing.T) {
+	// With the short timeout, the answers come too late for their callers until the limit applies.
+	for _, timeout := range []time.Duration{time.Minute, 200 * time.Millisecond} {
+		runTest(t, func(t *testing.T, f fixture) {
+			f.serveInOrder(time.Now())
+			f.offerLoad(15, 3*time.Second, timeout)
+			getDuring := f.offerLoad(15, 2*time.Second, timeout)
+			f.offerLoad(2, time.Second, timeout)
+			after, during := f.offerLoad(2, time.Second, timeout)(), getDuring()
+			require.Greater(t, len(during.applied), 1900)
+			require.Less(t, slices.Max(during.applied), 100*time.Millisecond)
+			require.Zero(t, slices.Max(during.failed))
+			require.Empty(t, after.failed)
+			require.Less(t, slices.Max(after.applied), 10*time.Millisecond)
+		})
+	}
+}
+
+func TestDo_ServesOtherKeysOfTheShardOfAHotKey(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.serveInOrder(time.Now())
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		flood.Go(func() { f.offerLoad(15, 6*time.Second, time.Minute)() })
+		time.Sleep(3 * time.Second)
+		require.NotZero(t, f.client.GetStats().OverloadCount)
+		message := newIncrement(1)
+		for index := range 200 {
+			message.Operations[0].Key = fmt.Appendf(nil, "other%d", index)
+			if keyspace.GetShard(keyspace.GetSlot(message.Operations[0].Key), servertest.ShardCount) == 1 {
+				requireAppliedBy(t, 1, f.client.Do(t.Context(), message))
+			}
+		}
+	})
+}
+
+func TestSubmit_HasNoErrorAfterShortStall(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		for _, stall := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond} {
+			f.serveInOrder(time.Now().Add(stall))
+			require.Empty(t, f.offerLoad(4, 3*time.Second, time.Minute)().failed, "a stall of %v", stall)
+		}
+	})
+}
+
+func TestSubmit_RefusesUnsentBacklogWhenOverloadBegins(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		const windowCount = 8192
+		f.serveInOrder(time.Now())
+		result := f.offerLoad(150, time.Second, time.Minute)()
+		require.Less(t, len(result.applied), windowCount+1000)
+		require.Len(t, f.TakeWrites(), len(result.applied), "no refused write was sent")
+		require.Less(t, slices.Max(result.failed), time.Second)
+	})
+}
+
+func TestSubmit_SendsRemainingTimeoutDirectlyAndThroughForwarder(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		requireAppliedBy(t, 1, f.sendWrite(1, 300*time.Millisecond))
+		require.InDelta(t, 300, f.TakeWrites()[0].TimeoutMs, 2)
+		requireAppliedBy(t, 1, f.client.Do(t.Context(), newIncrement(1)))
+		require.Zero(t, f.TakeWrites()[0].TimeoutMs)
+
+		stream, err := f.NewStub(2).Stream(t.Context())
+		require.NoError(t, err)
+		message := newIncrement(1)
+		message.Idempotency, message.TimeoutMs = &onelogv1.Idempotency{Key: []byte("key")}, 700
+		require.NoError(t, stream.Send(&onelogv1.RequestBatch{Requests: []*onelogv1.Request{message}}))
+		batch, err := stream.Recv()
+		require.NoError(t, err)
+		requireAppliedBy(t, 1, batch.Responses[0])
+		require.InDelta(t, 700, f.TakeWrites()[1].TimeoutMs, 20)
+	})
+}
+
+func TestSubmit_WriteThatTimesOutOnTheWayReachesNoShard(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Fabric.SetLatency(200*time.Millisecond, 200*time.Millisecond)
+		late, punctual := f.submitWrites(1, 1, 150*time.Millisecond), f.submitWrites(1, 1, time.Second)
+		requireFailure(t, request.Unknown, timeout, <-late)
+		requireAppliedBy(t, 1, <-punctual)
+		writes := f.TakeWrites()
+		require.Len(t, writes, 1)
+		require.InDelta(t, 800, writes[0].TimeoutMs, 5)
+		require.EqualValues(t, 1, f.Nodes[1].RefusalCounts[request.ReasonAbandoned].Load())
+	})
+}
+
+func TestSubmit_RestartsTheNodesDelayEstimateAfterPrematureDrop(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		// To the node, a lasting delay is the same as a client whose clock has stood still.
+		f.Fabric.SetLatency(100*time.Millisecond, 100*time.Millisecond)
+		f.handleWrites(func(a servertest.Attempt) {
+			f.SetHandler(servertest.NewLeaderHandler(1))
+			a.Reply(request.NewRefusal(0, request.NewAbandonedError()))
+		})
+		requireAppliedBy(t, 1, f.sendWrite(1, 2*time.Second))
+		f.TakeWrites()
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
+		require.InDelta(t, 1000, f.TakeWrites()[0].TimeoutMs, 5)
+	})
+}

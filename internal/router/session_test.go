@@ -1,0 +1,39 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func TestSession_IsRenewedOnlyIfNoAttemptMayHaveTakenEffect(t *testing.T) {
+	const sessionExpired = onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED
+	runTest(t, func(t *testing.T, f fixture) {
+		shardTime, isOutcomeLost := &onelogv1.ShardTime{TimeMs: 1 << 50, Epoch: 9}, false
+		f.handleWrites(func(a servertest.Attempt) {
+			switch session := a.Request.Session; {
+			case isOutcomeLost:
+				isOutcomeLost = false
+				a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
+			case session.ExpiresAtMs <= shardTime.TimeMs || session.TimeEpoch != shardTime.Epoch:
+				a.Reply(&onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{Code: sessionExpired, ShardTime: shardTime}})
+			default:
+				a.Apply()
+			}
+		})
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
+		attempts := f.TakeWrites()
+		require.Len(t, attempts, 2)
+		require.Equal(t, attempts[0].Request.Session.Sequence, attempts[1].Request.Session.Sequence)
+
+		isOutcomeLost = true
+		response := f.sendWrite(1, time.Second)
+		requireFailure(t, request.Unknown, sessionExpired, response)
+		require.Nil(t, response.Error.ShardTime)
+	})
+}

@@ -1,0 +1,119 @@
+package server
+
+import (
+	"io"
+	"net"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
+)
+
+// refusalTimeout bounds the wait for a refused client to close. A stop of the gRPC server waits for it too.
+const refusalTimeout = time.Second
+
+// protocolDispatcher shares the client address between gRPC and the framed protocol.
+// It runs as gRPC's handshake, and reads the first byte after that of TLS.
+type protocolDispatcher struct {
+	credentials.TransportCredentials
+	server *Server
+}
+
+// prefixedConnection returns bytes that were read ahead before the connection's own.
+type prefixedConnection struct {
+	net.Conn
+	prefix []byte
+}
+
+func (c *prefixedConnection) Read(buffer []byte) (int, error) {
+	if len(c.prefix) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	size := copy(buffer, c.prefix)
+	c.prefix = c.prefix[size:]
+	return size, nil
+}
+
+func (d protocolDispatcher) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, info, err := d.TransportCredentials.ServerHandshake(plain)
+	if err != nil {
+		return nil, nil, err
+	}
+	prefixed := &prefixedConnection{secured, make([]byte, 1)}
+	if _, err := io.ReadFull(secured, prefixed.prefix); err != nil {
+		return nil, nil, err
+	}
+	if prefixed.prefix[0] != rpc.FramedMagic[0] {
+		return prefixed, info, nil
+	}
+	preamble, err := rpc.ReadPreamble(prefixed)
+	if err == nil {
+		err = d.server.serveFramed(secured, getAuthenticatedPrincipal(info), preamble)
+	}
+	if err != nil {
+		_ = secured.SetDeadline(time.Now().Add(refusalTimeout))
+		_, _ = secured.Write(encodeFinalFrame(err))
+		// Closing with unread input would reset the connection, and discard the reason.
+		_, _ = io.CopyN(io.Discard, secured, smallMessageSize)
+		_ = secured.Close()
+	}
+	return nil, nil, credentials.ErrConnDispatched
+}
+
+// serveFramed hands a connection of the framed protocol to one of the node's loops.
+func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, preamble rpc.Preamble) error {
+	if err := s.checkClusterID([]string{strconv.FormatUint(preamble.ClusterID, 10)}); err != nil {
+		return err
+	}
+	if s.config.CheckCaller != nil {
+		if err := s.config.CheckCaller(s.draining, preamble.Caller); err != nil {
+			return err
+		}
+	}
+	loop := s.config.Node.SelectLoop()
+	if loop == nil || !s.addFramedConnection() {
+		return errNotServing
+	}
+	socket, err := loop.Attach(secured)
+	if err != nil {
+		s.removeFramedConnection()
+		return err
+	}
+	_ = secured.SetDeadline(time.Time{})
+	socket.Start(s.newFramedConnection(socket, secured.LocalAddr().(connectionAddress).connection, principal))
+	return nil
+}
+
+// addFramedConnection fails once the server drains.
+func (s *Server) addFramedConnection() bool {
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	if s.draining.Err() != nil {
+		return false
+	}
+	s.framedConnections.Add(1)
+	s.metrics.streamCount.Inc()
+	return true
+}
+
+func (s *Server) removeFramedConnection() {
+	s.metrics.streamCount.Dec()
+	s.framedConnections.Done()
+}
+
+// Drain asks the clients of all streams to finish them. The result is closed when no
+// connection needs the node's loops any more.
+func (s *Server) Drain() <-chan struct{} {
+	s.connectionMutex.Lock()
+	s.startDraining()
+	s.connectionMutex.Unlock()
+	drained := make(chan struct{})
+	s.group.Go(func() {
+		s.framedConnections.Wait()
+		close(drained)
+	})
+	return drained
+}

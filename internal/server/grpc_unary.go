@@ -1,0 +1,85 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dorellpay/onelog/internal/request"
+)
+
+// chargingRegistrar registers unary methods as streams of one message in each
+// direction, which is the same protocol. A unary handler controls neither transfer.
+type chargingRegistrar struct {
+	server *Server
+	target grpc.ServiceRegistrar
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (r chargingRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	converted := *description
+	converted.Methods, converted.Streams = nil, slices.Clone(description.Streams)
+	for _, method := range description.Methods {
+		converted.Streams = append(converted.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: func(service any, stream grpc.ServerStream) error {
+			err := r.server.serveUnary(service, stream, method.Handler)
+			if refusal, isRefusal := errors.AsType[memoryError](err); isRefusal {
+				response := request.NewRefusal(0, newMemoryError(refusal.cause))
+				r.server.metrics.unary.countResponses(response)
+				return newCallError(stream.Context(), response, method.MethodName == "Get" || method.MethodName == "Scan")
+			}
+			return err
+		}})
+	}
+	r.target.RegisterService(&converted, implementation)
+}
+
+func (s *Server) serveUnary(service any, stream grpc.ServerStream, handler grpc.MethodHandler) error {
+	if !s.callBytes.TryAcquire(callOverhead) {
+		return memoryError{errTooManyCalls}
+	}
+	defer s.callBytes.Release(callOverhead)
+	receiver := s.newMessageReceiver(stream.Context(), nil)
+	ctx, l := startLease(stream.Context(), receiver.connection)
+	defer l.releaseAll()
+	out, err := handler(service, ctx, func(in any) error {
+		messageBytes, err := receiver.receiveMessage(in.(proto.Message))
+		if err == nil {
+			l.requestBytes = messageBytes + smallResponseCharge
+		}
+		return err
+	}, nil)
+	if err != nil {
+		return err
+	}
+	response, isEncodable := out.(encodableMessage)
+	if !isEncodable || response.SizeVT() <= request.SmallResultSize {
+		return stream.SendMsg(out)
+	}
+	sender := newMessageSender(stream, l.connection)
+	return cmp.Or(sender.sendMessage(response, 0, 0), sender.waitUntilWritten())
+}
+
+// chargedStream is a stream of the health or reflection service.
+type chargedStream struct {
+	grpc.ServerStream
+	receiver messageReceiver
+	// requestBytes is the charge of the last message.
+	requestBytes int64
+}
+
+func (s *chargedStream) RecvMsg(message any) error {
+	s.releaseMessage()
+	messageBytes, err := s.receiver.receiveMessage(message.(proto.Message))
+	if err == nil {
+		s.requestBytes = messageBytes + smallResponseCharge
+	}
+	return err
+}
+
+func (s *chargedStream) releaseMessage() {
+	s.receiver.connection.memory.Requests.Release(s.requestBytes)
+	s.requestBytes = 0
+}

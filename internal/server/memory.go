@@ -1,0 +1,137 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// The charges of a request, in bytes. The overheads estimate goroutines, buffers and structs.
+const (
+	// Connections, and gRPC calls, each get 1/overheadDivisor of the memory budget.
+	overheadDivisor     = 8
+	minOverheadBudget   = 32 << 20
+	connectionOverhead  = 48 << 10
+	callOverhead        = 16 << 10
+	streamOverhead      = 32 << 10
+	requestOverhead     = 640
+	operationOverhead   = 256
+	responseOverhead    = 128
+	smallResponseCharge = responseOverhead + request.SmallResultSize
+	// A message up to smallMessageSize is part of its call's or connection's overhead.
+	smallMessageSize = 4 << 10
+	// messageCopyCount covers a decoded message and either the entry that it
+	// becomes, with the entry's growth, or the router's two encodings.
+	messageCopyCount = 3
+	// forwardedResultSize is reserved, if it is free, for the first forwarded attempt
+	// of a request that may have large results. A larger result takes a second hop.
+	forwardedResultSize = 16 << 10
+
+	// memoryTimeout bounds a unary or HTTP request's wait for each budget.
+	memoryTimeout = time.Minute
+)
+
+// getMessageCharge returns the bytes of budget.Pools.Requests that a message holds
+// until its last response. Each response also holds smallResponseCharge until it is sent.
+func getMessageCharge(size, requestCount, operationCount int) int64 {
+	return int64(messageCopyCount*size + requestOverhead*requestCount + operationOverhead*operationCount)
+}
+
+func newMemoryError(cause error) *onelogv1.Error {
+	return request.NewRefusalError(request.ReasonNodeMemory, "the node's memory for requests is in use: "+cause.Error())
+}
+
+// reservation is the memory for results that the server holds for a request's next attempt.
+type reservation struct {
+	account *budget.Account
+	// size is a result size.
+	size int
+}
+
+func (r *reservation) releaseResults() {
+	size := r.size
+	r.size = 0
+	r.account.Release(request.GetResultCharge(size))
+}
+
+// limitForwarded makes the leader refuse message if its results exceed the
+// reservation, or clientLimit unless that is 0.
+func (r *reservation) limitForwarded(message *onelogv1.Request, clientLimit uint32) {
+	if r.size == 0 && request.MayHaveLargeResults(message) && r.account.TryAcquire(request.GetResultCharge(forwardedResultSize)) {
+		r.size = forwardedResultSize
+	}
+	if message.MaxResultSize = uint32(max(r.size, request.SmallResultSize)); clientLimit != 0 {
+		message.MaxResultSize = min(message.MaxResultSize, clientLimit)
+	}
+}
+
+// lease is the memory of one unary or HTTP request, and its node.Sink.
+type lease struct {
+	connection               *connection
+	inputBytes, requestBytes int64
+	reservation
+	// responses has capacity 1.
+	responses chan *onelogv1.Response
+
+	mutex       sync.Mutex
+	resultBytes int64
+	isReleased  bool
+}
+
+type leaseKey struct{}
+
+// startLease returns a lease, which the caller must release, and a context that carries it.
+func startLease(ctx context.Context, c *connection) (context.Context, *lease) {
+	c.beginRequest()
+	l := &lease{connection: c, reservation: reservation{account: c.memory.Results}, responses: make(chan *onelogv1.Response, 1)}
+	return context.WithValue(ctx, leaseKey{}, l), l
+}
+
+func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease) }
+
+// acquireBytes waits for size bytes of account for up to memoryTimeout.
+func acquireBytes(ctx context.Context, account *budget.Account, size int64) error {
+	if account.TryAcquire(size) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+	defer cancel()
+	return account.Acquire(ctx, size)
+}
+
+// Reply implements node.Sink.
+func (l *lease) Reply(response *onelogv1.Response) {
+	l.chargeResponse(response)
+	l.responses <- response
+}
+
+// chargeResponse takes over the charge of a response from the reservation that covered it.
+func (l *lease) chargeResponse(response *onelogv1.Response) {
+	if charge := request.GetResultCharge(request.GetResultSize(response)); charge > 0 {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if !l.isReleased {
+			l.resultBytes += charge
+			l.account.Charge(charge)
+		}
+	}
+}
+
+func (l *lease) releaseInput() {
+	l.connection.memory.Input.Release(l.inputBytes)
+	l.inputBytes = 0
+}
+
+func (l *lease) releaseAll() {
+	l.mutex.Lock()
+	l.isReleased = true
+	l.mutex.Unlock()
+	l.releaseInput()
+	l.connection.memory.Requests.Release(l.requestBytes)
+	l.account.Release(l.resultBytes)
+	l.connection.endRequest()
+}

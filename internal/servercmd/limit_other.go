@@ -1,0 +1,5 @@
+//go:build !unix
+
+package servercmd
+
+func getOpenFileLimit() int { return 0 }

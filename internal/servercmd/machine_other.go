@@ -1,0 +1,7 @@
+//go:build !linux
+
+package servercmd
+
+import "time"
+
+func getMachineBusyTime() time.Duration { return 0 }

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// minJoinCount writes in progress make a shard look for retries. With fewer,
+// the evaluator's deduplication costs less than an index of all writes would.
+const minJoinCount = 32
+
+// joinOriginal reports whether task repeats a pending write, and now waits for that one's response.
+// Such a retry costs no read and no evaluation, and keeps the original's position in the queues.
+func (s *Shard) joinOriginal(task *Task) bool {
+	if task.Request.Idempotency == nil || !task.IsWrite() || s.taskCounts[kindWrite] < minJoinCount && len(s.originals) == 0 {
+		return false
+	}
+	task.identityHash = uint32(xxhash.Sum64(task.Request.Idempotency.Key))
+	original := s.originals[task.identityHash]
+	if original == nil {
+		if s.taskCounts[kindWrite] >= minJoinCount {
+			s.addOriginal(task)
+		}
+		return false
+	}
+	if !isSameWrite(original.Request, task.Request) {
+		return false
+	}
+	task.nextRetry, original.nextRetry = original.nextRetry, task
+	return true
+}
+
+func isSameWrite(first, second *onelogv1.Request) bool {
+	return first.Idempotency.EqualVT(second.Idempotency) && first.MaxResultSize == second.MaxResultSize &&
+		slices.EqualFunc(first.Operations, second.Operations, (*onelogv1.Operation).EqualVT)
+}
+
+func (s *Shard) addOriginal(task *Task) {
+	if s.originals == nil {
+		s.originals = map[uint32]*Task{}
+	}
+	task.isOriginal, s.originals[task.identityHash] = true, task
+}
+
+// promoteRetry makes the latest retry of task the original of the others, and returns it, or nil.
+func (s *Shard) promoteRetry(task *Task) *Task {
+	retry := task.nextRetry
+	if retry != nil {
+		task.isOriginal, task.nextRetry = false, nil
+		s.addOriginal(retry)
+	}
+	return retry
+}
+
+// finishRetries gives each retry of original a copy of its response.
+func (s *Shard) finishRetries(original *Task, response *onelogv1.Response) {
+	delete(s.originals, original.identityHash)
+	for original.isOriginal = false; original.nextRetry != nil; {
+		retry := original.nextRetry
+		original.nextRetry, retry.nextRetry = retry.nextRetry, nil
+		if retry.ReserveResponse(response) {
+			s.finishTask(retry, response.CloneVT())
+		} else {
+			s.finishTask(retry, retry.NewMemoryRefusal())
+		}
+	}
+}

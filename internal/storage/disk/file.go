@@ -1,0 +1,114 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix ends the name of a file that WriteFile has not yet renamed.
+const TemporarySuffix = ".tmp"
+
+// A file of WriteFile is a CRC32C of the remainder, a version and the payload.
+const fileHeaderSize = 8
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// UpdateChecksum extends a CRC32C with data. The initial checksum is 0 or a salt.
+func UpdateChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoliTable, data)
+}
+
+// WriteFile replaces the file at path atomically with a checksummed payload.
+// The file and its directory entry are durable on return. Calls for one path
+// must not be concurrent.
+func WriteFile(fs FS, path string, version uint32, payload []byte) error {
+	data := make([]byte, fileHeaderSize, fileHeaderSize+len(payload))
+	data = append(data, payload...)
+	binary.LittleEndian.PutUint32(data[4:], version)
+	binary.LittleEndian.PutUint32(data, UpdateChecksum(0, data[4:]))
+	return ReplaceFile(fs, path, data)
+}
+
+// ReplaceFile is WriteFile for data that has its own checksum and version.
+func ReplaceFile(fs FS, path string, data []byte) error {
+	temporaryPath := path + TemporarySuffix
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fs.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = fs.Remove(temporaryPath) // This only frees space; the next call replaces the file.
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}
+
+// ReadFile returns the payload that WriteFile wrote with the same version. Its
+// errors include os.ErrNotExist, ErrCorrupt and ErrNewerFormat.
+func ReadFile(fs FS, path string, version uint32) ([]byte, error) {
+	payload, storedVersion, err := ReadVersionedFile(fs, path, version)
+	if err == nil && storedVersion < version {
+		return nil, fmt.Errorf("read %s: obsolete format version %d, expected %d", path, storedVersion, version)
+	}
+	return payload, err
+}
+
+// ReadVersionedFile is ReadFile for a file of any version up to maxVersion.
+func ReadVersionedFile(fs FS, path string, maxVersion uint32) (payload []byte, version uint32, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, 0, fmt.Errorf("read %s: %w", path, err)
+	}
+	data, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, 0, fmt.Errorf("read %s: %w", path, err)
+	}
+	if len(data) < fileHeaderSize || binary.LittleEndian.Uint32(data) != UpdateChecksum(0, data[4:]) {
+		return nil, 0, fmt.Errorf("read %s: checksum mismatch: %w", path, ErrCorrupt)
+	}
+	if version = binary.LittleEndian.Uint32(data[4:]); version > maxVersion {
+		return nil, 0, fmt.Errorf("read %s: version %d, expected %d: %w", path, version, maxVersion, ErrNewerFormat)
+	}
+	return data[fileHeaderSize:], version, nil
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fs FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("sync directory %s: %w", path, err)
+	}
+	return nil
+}
+
+// MakeDirectory creates the directory at path and its missing parents, durably.
+func MakeDirectory(fs FS, path string) error {
+	if err := fs.MkdirAll(path, 0o750); err != nil {
+		return fmt.Errorf("create directory %s: %w", path, err)
+	}
+	// Every ancestor is synced: an earlier process may have created it and
+	// crashed before the sync. An unreadable ancestor was not created here.
+	for parent := fs.PathDir(path); parent != path; path, parent = parent, fs.PathDir(parent) {
+		if err := SyncDirectory(fs, parent); errors.Is(err, os.ErrPermission) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

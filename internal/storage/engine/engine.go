@@ -1,0 +1,267 @@
+// Package engine stores the flushed records and applied state of every local
+// shard in one Pebble database.
+//
+// Invariant: the database is written only by ingestion, which is atomic and
+// durable on return. Pebble's memtable stays empty and it has no WAL. Every
+// ingestion that changes a shard's visible records also writes its state key.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+)
+
+const (
+	formatVersion    = 1
+	formatFileName   = "FORMAT"
+	stagingDirectory = "staging"
+)
+
+// Options configures Open.
+type Options struct {
+	FS        disk.FS
+	Directory string
+	// Create creates a missing engine. Otherwise that is disk.ErrCorrupt.
+	Create bool
+	// CacheSize bounds the block cache and the key filters together.
+	CacheSize int64
+	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
+	MaxOpenTableCount int
+	// MemtableBudget is the node's total memtable size. The levels are sized by
+	// it, up to maxFlushRoundSize.
+	MemtableBudget int64
+	// Tuning is GetDefaultTuning if it is the zero value.
+	Tuning Tuning
+	// Congestion, if not nil, pauses compactions and rewrites.
+	Congestion *disk.Congestion
+	Logger     *slog.Logger
+	// OnCorruption is called at most once, on the first damaged table. It must not block.
+	OnCorruption func(error)
+	// OnFailure is called at most once, on a fatal I/O error. The engine then
+	// changes nothing on disk. It must not block.
+	OnFailure func(error)
+}
+
+// Engine is safe for concurrent use.
+type Engine struct {
+	options       Options
+	tuning        Tuning
+	fs            *guardedFS
+	pebbleOptions *pebble.Options
+	db            *pebble.DB
+	scheduler     *scheduler
+
+	// ctx ends on Close, on corruption and on a fatal error. Its cause is the
+	// error of every later call.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// calls counts the calls and goroutines that use db.
+	calls          sync.WaitGroup
+	ingestLock     chan struct{}
+	stagingCount   atomic.Uint64
+	corruptionOnce sync.Once
+	// isShortOfSpace is true if the last free-space check failed.
+	isShortOfSpace atomic.Bool
+	// shards is in key order. It is replaced under mutex, never modified.
+	shards         atomic.Pointer[[]*shard]
+	hashSeed       maphash.Seed
+	filterRequests chan *shard
+
+	mutex  sync.Mutex // Guards the fields below. Never held across I/O.
+	closed bool
+	// generation grows at the start and at the end of each ingestion, so it is
+	// odd during one. It may be read without the mutex.
+	generation atomic.Uint64
+	iterators  map[*pebble.Iterator]struct{}
+	// previousTables is the state before the ingestion in progress, if any.
+	previousTables *pebble.Iterator
+	stats          Stats
+	// statsChanged is closed and replaced when stats changes.
+	statsChanged chan struct{}
+}
+
+// Open opens the engine in options.Directory. All that it recovers is durable
+// on return.
+func Open(options Options) (*Engine, error) {
+	e := newEngine(options)
+	if err := e.openDatabase(); err != nil {
+		e.cancel(ErrClosed)
+		return nil, fmt.Errorf("open tables %s: %w", options.Directory, err)
+	}
+	e.fs.startRuntime(func(err error) {
+		e.options.Logger.Error("engine failed", "error", err)
+		if options.OnFailure != nil {
+			options.OnFailure(err)
+		}
+	})
+	e.refreshStats()
+	e.calls.Go(e.runMaintenance)
+	e.calls.Go(e.runFilterBuilder)
+	return e, nil
+}
+
+func newEngine(options Options) *Engine {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
+	options.MemtableBudget = min(cmp.Or(options.MemtableBudget, maxFlushRoundSize), maxFlushRoundSize)
+	e := &Engine{
+		options:        options,
+		tuning:         cmp.Or(options.Tuning, GetDefaultTuning()),
+		scheduler:      newScheduler(),
+		ingestLock:     make(chan struct{}, 1),
+		hashSeed:       maphash.MakeSeed(),
+		filterRequests: make(chan *shard),
+		iterators:      map[*pebble.Iterator]struct{}{},
+		statsChanged:   make(chan struct{}),
+	}
+	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/64+1))
+	e.shards.Store(&[]*shard{})
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance}
+	e.pebbleOptions = e.makePebbleOptions()
+	return e
+}
+
+func (e *Engine) openDatabase() error {
+	fs, directory := e.options.FS, e.options.Directory
+	formatPath := fs.PathJoin(directory, formatFileName)
+	_, err := disk.ReadFile(fs, formatPath, formatVersion)
+	isNew := e.options.Create && errors.Is(err, os.ErrNotExist)
+	if isNew {
+		err = disk.MakeDirectory(fs, directory)
+	} else if err == nil {
+		err = recoverManifest(fs, directory)
+	}
+	if err != nil {
+		return markCorruption(err)
+	}
+	stagingPath := fs.PathJoin(directory, stagingDirectory)
+	if err := errors.Join(fs.RemoveAll(stagingPath), fs.MkdirAll(stagingPath, 0o750)); err != nil {
+		return err
+	}
+	e.pebbleOptions.ErrorIfNotExists = !isNew
+	if err := e.openPebble(); err != nil {
+		return err
+	}
+	// The format file is last, so that it implies a complete database.
+	if isNew {
+		if err := disk.WriteFile(fs, formatPath, formatVersion, nil); err != nil {
+			return errors.Join(err, e.db.Close())
+		}
+	}
+	return nil
+}
+
+// openPebble sets e.db. An error of pebble.Open that is no I/O error is caused
+// by the content of the directory.
+func (e *Engine) openPebble() (err error) {
+	e.db, err = pebble.Open(e.options.Directory, e.pebbleOptions)
+	if failure := e.fs.getFailure(); failure != nil {
+		if err == nil {
+			_ = e.db.Close()
+		}
+		return failure
+	}
+	if err != nil && !isIOError(err) {
+		return fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
+	}
+	return err
+}
+
+// Close interrupts and awaits the calls in progress, and releases every Reader
+// and View. Later calls fail.
+func (e *Engine) Close() error {
+	e.cancel(ErrClosed)
+	e.mutex.Lock()
+	wasClosed := e.closed
+	e.closed = true
+	e.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	e.calls.Wait()
+	for iterator := range e.iterators {
+		_ = iterator.Close() // Its read errors were returned by the reads.
+	}
+	if err := e.db.Close(); err != nil && e.fs.getFailure() == nil {
+		return fmt.Errorf("close tables %s: %w", e.options.Directory, err)
+	}
+	return nil
+}
+
+// beginCall keeps e.db open until e.calls.Done.
+func (e *Engine) beginCall() error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.ctx.Err() != nil {
+		return context.Cause(e.ctx)
+	}
+	e.calls.Add(1)
+	return nil
+}
+
+// acquireLock takes a lock that may be held across I/O. Receiving from the
+// channel releases it.
+func (e *Engine) acquireLock(ctx context.Context, lock chan struct{}) error {
+	select {
+	case lock <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-e.ctx.Done():
+		return context.Cause(e.ctx)
+	}
+}
+
+// ingestTables durably adds the staged tables at paths and, if excise is
+// valid, removes the previous content of that range in the same step.
+func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble.KeyRange) error {
+	if err := e.acquireLock(ctx, e.ingestLock); err != nil {
+		return err
+	}
+	defer func() { <-e.ingestLock }()
+	if err := cmp.Or(context.Cause(e.ctx), ctx.Err()); err != nil {
+		return err
+	}
+	e.fs.ingestContext.Store(&ctx)
+	defer e.fs.ingestContext.Store(nil)
+	// Pebble installs the new tables before it makes their sequence numbers
+	// visible. An iterator created in between sees neither them nor the records
+	// that they replace, so readers clone this one until the ingestion returns.
+	previous, err := e.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	e.setPreviousTables(previous)
+	if excise.Valid() {
+		_, err = e.db.IngestAndExcise(context.Background(), paths, nil, nil, excise)
+	} else {
+		err = e.db.Ingest(context.Background(), paths)
+	}
+	e.setPreviousTables(nil)
+	_ = previous.Close() // It has read nothing, so it has no error.
+	// Pebble does not see a failed MANIFEST write: see guardedFS.
+	if err = cmp.Or(e.fs.getFailure(), err); err != nil {
+		return e.checkError(err)
+	}
+	e.refreshStats()
+	return nil
+}
+
+func (e *Engine) setPreviousTables(iterator *pebble.Iterator) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.previousTables = iterator
+	e.generation.Add(1)
+}

@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+)
+
+var (
+	// ErrClosed is returned by every call after Close.
+	ErrClosed = errors.New("engine is closed")
+	// ErrNoSpace reports that the disk's free space is below the reserve. It
+	// wraps syscall.ENOSPC.
+	ErrNoSpace = fmt.Errorf("free disk space is below the reserve: %w", syscall.ENOSPC)
+)
+
+// isIOError reports whether err is a failed system call on a file that exists.
+// Such a call returns no data, so it is no evidence about what the disk holds.
+func isIOError(err error) bool {
+	errno, found := errors.AsType[syscall.Errno](err)
+	return found && errno != syscall.ENOENT
+}
+
+// markCorruption wraps err in disk.ErrCorrupt if it reports a damaged,
+// truncated or missing file. Pebble's own mark is not enough: a compaction sets
+// it on every error that occurs while it merges operands.
+func markCorruption(err error) error {
+	if err == nil || errors.Is(err, disk.ErrCorrupt) || isIOError(err) {
+		return err
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
+	}
+	return err
+}
+
+// checkError classifies an error of Pebble, and stops the engine on corruption.
+func (e *Engine) checkError(err error) error {
+	if err = markCorruption(err); errors.Is(err, disk.ErrCorrupt) {
+		e.corruptionOnce.Do(func() {
+			e.cancel(err)
+			e.options.Logger.Error("tables are corrupt", "error", err)
+			if e.options.OnCorruption != nil {
+				e.options.OnCorruption(err)
+			}
+		})
+	}
+	return err
+}
+
+// checkFreeSpace fails if writing size bytes would use the reserve, which is
+// kept for the log, compactions and the MANIFEST. The first failure makes every
+// shard a candidate for expiry, since no flush will.
+func (e *Engine) checkFreeSpace(size uint64) error {
+	usage, err := e.options.FS.GetDiskUsage(e.options.Directory)
+	if err != nil {
+		return err
+	}
+	reserve := min(maxReserve, usage.TotalBytes/reserveDivisor)
+	if usage.AvailBytes >= reserve+size {
+		e.isShortOfSpace.Store(false)
+		return nil
+	}
+	if !e.isShortOfSpace.Swap(true) {
+		for _, shard := range *e.shards.Load() {
+			e.scheduler.addExpiryCandidate(shard)
+		}
+	}
+	return fmt.Errorf("%d bytes available, %d needed, %d reserved: %w", usage.AvailBytes, size, reserve, ErrNoSpace)
+}

@@ -1,0 +1,173 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+)
+
+// rewriteProgress is the position of a rewrite, which replaces a shard's
+// tables, chunk by chunk, with copies that have only the newest version of each
+// live record. It needs no index and no tombstones, and is also a full compaction.
+//
+// Each chunk is read and replaced under the shard's lock, so no flush or
+// installation lands in between. It leaves the records that are live at the
+// flushed shard time unchanged, so a crash between chunks needs no recovery.
+type rewriteProgress struct {
+	nextKey []byte
+	// expiredBytes is the histogram's estimate at the start. The last chunk subtracts it.
+	expiredBytes uint64
+	// liveShare is the part of the last chunk that was copied.
+	liveShare float64
+}
+
+// getMinRewriteGain returns the expired bytes below which no shard is worth the syncs of a rewrite.
+func (e *Engine) getMinRewriteGain() uint64 { return (e.tuning.MinExpiredBytes + 127) / 128 }
+
+// isRewriteDue applies Tuning.ExpiredPercent, or a quarter of it on a full disk. Tuning.MinExpiredBytes
+// saves a small shard frequent rewrites, unless it is idle, or so much has expired that they copy little.
+func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (bool, error) {
+	if expiredBytes < e.getMinRewriteGain() {
+		return false, nil
+	}
+	storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
+	if err != nil {
+		return false, err
+	}
+	percent := e.tuning.ExpiredPercent
+	if e.isShortOfSpace.Load() {
+		percent /= 4
+	}
+	return expiredBytes >= storedBytes/100*percent && (isIdle || expiredBytes >= min(e.tuning.MinExpiredBytes, storedBytes/3*2)), nil
+}
+
+// ReclaimIdle is for a shard that takes too few writes to flush soon. It starts a rewrite if one is due
+// at the flushed time. Otherwise it reports whether a flush at retentionTime would make one due.
+func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, retentionTime uint64) (needsFlush bool, err error) {
+	if err := e.beginCall(); err != nil {
+		return false, err
+	}
+	defer e.calls.Done()
+	shard, err := e.lockShard(ctx, span)
+	if err != nil {
+		return false, err
+	}
+	defer shard.unlock()
+	if shard.histogram == nil || shard.rewrite != nil {
+		return false, nil
+	}
+	if shard.isIdle, err = e.isRewriteDue(shard, shard.histogram.getExpiredBytesAt(retentionTime), true); !shard.isIdle {
+		return false, e.checkError(err)
+	}
+	isDue, err := e.isRewriteDue(shard, shard.histogram.expiredBytes, true)
+	if isDue {
+		e.scheduler.addExpiryCandidate(shard)
+	}
+	return !isDue && err == nil, e.checkError(err)
+}
+
+// reclaimExpired rewrites the next chunk of a shard if enough of it has
+// expired. It reports whether more chunks remain, and the share of this one that it has copied.
+func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, err error) {
+	if err := e.acquireLock(e.ctx, shard.lock); err != nil {
+		return false, 0, err
+	}
+	defer shard.unlock()
+	if shard.histogram == nil {
+		return false, 0, nil
+	}
+	if shard.rewrite == nil {
+		// No compaction is running, and a failed one has reset discardedBytes. A
+		// remainder belongs to a bucket that has not ended yet.
+		discardedBytes := min(shard.discardedBytes.Load(), shard.histogram.expiredBytes)
+		shard.discardedBytes.Add(-discardedBytes)
+		shard.histogram.expiredBytes -= discardedBytes
+		isIdle := shard.isIdle
+		shard.isIdle = false
+		if isDue, err := e.isRewriteDue(shard, shard.histogram.expiredBytes, isIdle); !isDue {
+			return false, 0, err
+		}
+		shard.rewrite = &rewriteProgress{nextKey: shard.span.StateKey, expiredBytes: shard.histogram.expiredBytes}
+	}
+	progress := shard.rewrite
+	if err := e.rewriteChunk(shard); err != nil {
+		return true, 0, fmt.Errorf("rewrite shard %d: %w", shard.span.Shard, err)
+	}
+	return shard.rewrite != nil, progress.liveShare, nil
+}
+
+func (e *Engine) rewriteChunk(shard *shard) error {
+	span, progress := shard.span, shard.rewrite
+	state, _, err := e.readState(span)
+	if err != nil {
+		return err
+	}
+	shardTime := shardtime.FromState(state)
+	histogram := shard.histogram.cloneAt(shardTime.GetRetention())
+	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
+	defer writer.removeTables()
+	excise := pebble.KeyRange{Start: progress.nextKey}
+	if excise.End, err = e.copyLiveRecords(&writer, progress, span.End, &shardTime); err != nil {
+		return err
+	}
+	// The first chunk replaces the state key too: a remainder with only that
+	// key would keep a whole file alive. The last chunk updates the histogram.
+	isFirst, isLast := bytes.Equal(excise.Start, span.StateKey), bytes.Equal(excise.End, span.End)
+	if isLast {
+		histogram.expiredBytes -= progress.expiredBytes
+	}
+	if isFirst || isLast {
+		err = writer.addStateTable(span, state, histogram)
+	} else {
+		err = writer.finishTable()
+	}
+	if err != nil {
+		return err
+	}
+	if err := e.ingestTables(e.ctx, writer.paths, excise); err != nil {
+		return err
+	}
+	writer.paths, progress.nextKey = nil, excise.End
+	if isLast {
+		shard.rewrite = nil
+		shard.discardedBytes.Store(0)
+		e.setExpiryState(shard, histogram, state)
+	}
+	e.updateStats(func(stats *Stats) { stats.ExpiryBytes += writer.size })
+	return nil
+}
+
+// copyLiveRecords copies the live records of one chunk that starts at progress.nextKey,
+// and returns the chunk's exclusive end.
+func (e *Engine) copyLiveRecords(writer *tableWriter, progress *rewriteProgress, upper []byte, shardTime *shardtime.Time) ([]byte, error) {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: progress.nextKey, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close()
+	readBytes, liveBytes := 0, 0
+	defer func() { progress.liveShare = float64(liveBytes) / float64(max(readBytes, 1)) }()
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		key := iterator.Key()
+		if readBytes >= e.tuning.RewriteChunkSize {
+			return bytes.Clone(key), nil
+		}
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		readBytes += len(key) + len(value)
+		if _, isLive := getExpiry(key, value, shardTime); isLive && !isStateKey(key) {
+			liveBytes += len(key) + len(value)
+			if err := writer.addEntry(key, value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return upper, iterator.Error()
+}

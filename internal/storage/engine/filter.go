@@ -1,0 +1,176 @@
+package engine
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/priority"
+)
+
+const (
+	// filterBytesPerKey gives 0.2% false positives, and 3% once the keys have tripled.
+	filterBytesPerKey = 3
+	// scanBytesPerMiss is the table size whose scan costs as much CPU as one
+	// lookup of an absent key.
+	scanBytesPerMiss = 8 << 10
+	// filterCacheDivisor gives the key filters their share of Options.CacheSize.
+	filterCacheDivisor = 8
+)
+
+// keyFilter is an in-memory Bloom filter of all keys of one shard. It rejects
+// an absent key with one cache miss, where Pebble opens one table per level.
+//
+// A shard gets a new filter when its lookups of absent keys have cost as much
+// as the scan that builds one. That one rule limits filters to the shards that
+// this node leads, and replaces a filter that has filled up.
+type keyFilter struct {
+	// words are only added to. All bits of a key are in one word.
+	words []atomic.Uint64
+	// generation is Engine.generation at the scan. Older readers may see keys
+	// that the filter lacks.
+	generation uint64
+}
+
+func (f *keyFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
+	index, _ := bits.Mul64(hash, uint64(len(f.words)))
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+}
+
+func (f *keyFilter) addHash(hash uint64) {
+	word, mask := f.locateHash(hash)
+	word.Or(mask)
+}
+
+func (f *keyFilter) getSize() int {
+	if f == nil {
+		return 0
+	}
+	return 8 * len(f.words)
+}
+
+// MayContain returns false only if the tables do not hold key. It does no I/O
+// and takes no lock, so a worker can call it to avoid a Reader.
+func (e *Engine) MayContain(key []byte) bool {
+	return e.checkFilter(e.findShard(key), key, ^uint64(0))
+}
+
+func (e *Engine) checkFilter(shard *shard, key []byte, generation uint64) bool {
+	if shard == nil {
+		return true
+	}
+	filter := shard.filter.Load()
+	if filter == nil || filter.generation > generation || bytes.Compare(key, shard.span.Start) < 0 {
+		return true
+	}
+	word, mask := filter.locateHash(maphash.Bytes(e.hashSeed, key))
+	return word.Load()&mask == mask
+}
+
+// addFilterKey is called for each key of a locked shard before its ingestion.
+func (e *Engine) addFilterKey(shard *shard, key []byte) {
+	filter := shard.filter.Load()
+	if filter == nil && shard.flushedHashes == nil {
+		return
+	}
+	hash := maphash.Bytes(e.hashSeed, key)
+	if filter != nil {
+		filter.addHash(hash)
+	}
+	if shard.flushedHashes != nil {
+		shard.flushedHashes = append(shard.flushedHashes, hash)
+	}
+}
+
+// countMiss records a lookup that searched the tables in vain.
+func (e *Engine) countMiss(shard *shard) {
+	if shard != nil && shard.missBudget.Add(-1) <= 0 {
+		select {
+		case e.filterRequests <- shard:
+		default: // The builder is busy, and the next miss asks again.
+		}
+	}
+}
+
+func (e *Engine) runFilterBuilder() {
+	priority.LowerPermanently()
+	for {
+		select {
+		case shard := <-e.filterRequests:
+			if err := e.checkError(e.considerFilter(shard)); err != nil && e.ctx.Err() == nil {
+				e.options.Logger.Warn("building a key filter failed", "shard", shard.span.Shard, "error", err)
+			}
+		case <-e.ctx.Done():
+			return
+		}
+	}
+}
+
+// considerFilter builds a filter if the misses have paid for it, and sets the
+// number of misses before the next call.
+func (e *Engine) considerFilter(shard *shard) error {
+	shard.hasMisses.Store(true)
+	shard.missBudget.Store(e.tuning.MinMissCount)
+	storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
+	if err != nil {
+		return err
+	}
+	if shard.missCount += e.tuning.MinMissCount; shard.missCount < int64(storedBytes/scanBytesPerMiss) {
+		return nil
+	}
+	// Misses during the scan do not count toward the next one.
+	defer shard.missBudget.Store(e.tuning.MinMissCount)
+	shard.missCount = 0
+	return e.buildFilter(shard)
+}
+
+func (e *Engine) buildFilter(shard *shard) error {
+	if err := e.acquireLock(e.ctx, shard.lock); err != nil {
+		return err
+	}
+	pinned, err := e.pinTables(&pebble.IterOptions{LowerBound: shard.span.Start, UpperBound: shard.span.End})
+	if err != nil {
+		shard.unlock()
+		return err
+	}
+	defer pinned.Close()
+	shard.flushedHashes = []uint64{}
+	shard.unlock()
+
+	freeBytes := int(e.options.CacheSize/filterCacheDivisor) - e.getFilterBytes() + shard.filter.Load().getSize()
+	var hashes []uint64
+	iterator := pinned.iterator
+	for iterator.First(); iterator.Valid() && len(hashes)*filterBytesPerKey < freeBytes && e.ctx.Err() == nil; iterator.Next() {
+		hashes = append(hashes, maphash.Bytes(e.hashSeed, iterator.Key()))
+	}
+	var filter *keyFilter
+	if !iterator.Valid() && iterator.Error() == nil {
+		filter = &keyFilter{words: make([]atomic.Uint64, len(hashes)*filterBytesPerKey/8+1), generation: pinned.generation}
+		for _, hash := range hashes {
+			filter.addHash(hash)
+		}
+	}
+
+	if err := e.acquireLock(e.ctx, shard.lock); err != nil {
+		return err
+	}
+	defer shard.unlock()
+	if filter != nil && shard.flushedHashes != nil {
+		for _, hash := range shard.flushedHashes {
+			filter.addHash(hash)
+		}
+		shard.filter.Store(filter)
+	}
+	shard.flushedHashes = nil
+	return iterator.Error()
+}
+
+func (e *Engine) getFilterBytes() (size int) {
+	for _, shard := range *e.shards.Load() {
+		size += shard.filter.Load().getSize()
+	}
+	return size
+}

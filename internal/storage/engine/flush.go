@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// FlushRequest is a frozen memtable and the state after its last entry. Table
+// may be nil.
+type FlushRequest struct {
+	Span  keyspace.Span
+	Table *memtable.Table
+	State *nodev1.AppliedState
+}
+
+// Flush writes one table per request and ingests them atomically and durably.
+// It waits while level 0 is too deep. After an error the caller may retry:
+// nothing changed, unless the error was also passed to OnFailure.
+func (e *Engine) Flush(ctx context.Context, requests []FlushRequest) error {
+	if err := e.beginCall(); err != nil {
+		return err
+	}
+	defer e.calls.Done()
+	if len(requests) == 0 {
+		return nil
+	}
+	// Shards are locked in ascending order.
+	requests = slices.SortedFunc(slices.Values(requests), func(a, b FlushRequest) int {
+		return cmp.Compare(a.Span.Shard, b.Span.Shard)
+	})
+	var size uint64
+	for i := range requests {
+		request := &requests[i]
+		if request.State == nil || i > 0 && request.Span.Shard == requests[i-1].Span.Shard {
+			return fmt.Errorf("flush shard %d: expected one request with a state", request.Span.Shard)
+		}
+		request.Table = cmp.Or(request.Table, memtable.New())
+		size += uint64(request.Table.GetSize())
+	}
+	if err := e.waitForCapacity(ctx, size); err != nil {
+		return fmt.Errorf("flush: %w", err)
+	}
+	return e.flushShards(ctx, requests)
+}
+
+func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error {
+	writer := tableWriter{engine: e}
+	defer writer.removeTables()
+	shards := make([]*shard, len(requests))
+	histograms := make([]*expiryHistogram, len(requests))
+	for i, request := range requests {
+		shard, err := e.lockShard(ctx, request.Span)
+		if err != nil {
+			return err
+		}
+		defer shard.unlock()
+		if shard.histogram == nil {
+			if _, shard.histogram, err = e.readState(request.Span); err != nil {
+				return err
+			}
+		}
+		shardTime := shardtime.FromState(request.State)
+		if len(shardTime.Rewinds) > 0 {
+			// The new table can have live records that have expired at the previous time.
+			shard.flushedTime.Store(nil)
+		}
+		shards[i], histograms[i] = shard, shard.histogram.cloneAt(shardTime.GetRetention())
+		if err := cmp.Or(ctx.Err(), e.writeMemtable(&writer, shard, request, histograms[i])); err != nil {
+			return fmt.Errorf("flush shard %d: %w", request.Span.Shard, err)
+		}
+	}
+	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{}); err != nil {
+		return fmt.Errorf("flush: %w", err)
+	}
+	writer.paths = nil
+	for i, shard := range shards {
+		e.setExpiryState(shard, histograms[i], requests[i].State)
+	}
+	e.updateStats(func(stats *Stats) {
+		stats.FlushCount += uint64(len(requests))
+		stats.FlushBytes += writer.size
+	})
+	return nil
+}
+
+// writeMemtable writes one table and adds its records to histogram. An expired
+// record becomes a tombstone, because an older value of its key may exist.
+func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushRequest, histogram *expiryHistogram) error {
+	shardTime := shardtime.FromState(request.State)
+	cursor := request.Table.NewCursor(request.Span.Start, request.Span.End)
+	if count := request.Table.GetCount() - cursor.GetCount(); count > 0 {
+		return fmt.Errorf("%d keys are outside the span", count)
+	}
+	var discardableCount uint64
+	var tombstones tombstoneSample
+	// The state key sorts first and holds the histogram, hence two passes.
+	for pass := *cursor; pass.GetCount() > 0; pass.Advance() {
+		key, value := pass.GetEntry()
+		switch expiresAt, isLive := getExpiry(key, value, &shardTime); {
+		case !isLive:
+			histogram.expiredBytes += uint64(len(key))
+			tombstones.addTombstone(key, value)
+		case expiresAt != 0:
+			histogram.addRecord(len(key)+len(value), expiresAt, shardTime.GetRetention())
+			if isDiscardable(key, value, expiresAt) {
+				discardableCount++
+			}
+		}
+	}
+	histogram.expiredBytes += e.estimateHiddenBytes(&tombstones, &shardTime)
+	usesOperands := shard.chooseOperands(discardableCount)
+	if err := writer.addState(request.Span, request.State, histogram); err != nil {
+		return err
+	}
+	for ; cursor.GetCount() > 0; cursor.Advance() {
+		key, value := cursor.GetEntry()
+		expiresAt, isLive := getExpiry(key, value, &shardTime)
+		if isLive {
+			e.addFilterKey(shard, key)
+		} else {
+			value = nil
+		}
+		var err error
+		if usesOperands && isDiscardable(key, value, expiresAt) {
+			err = writer.addOperand(key, value)
+		} else {
+			err = writer.addEntry(key, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.finishTable()
+}
+
+// getExpiry returns whether an encoded record is neither a tombstone nor expired at
+// shardTime, and the retention time at which a live one expires, or 0. A malformed
+// record is live, so that it reaches a reader that reports it.
+func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, isLive bool) {
+	record, err := keyspace.DecodeRecord(value)
+	if err != nil || record.ExpiresAt == 0 {
+		return 0, len(value) > 0
+	}
+	kind := keyspace.GetKind(key)
+	switch {
+	case shardTime.HasExpired(kind, record):
+		return 0, false
+	case kind == keyspace.KindIdempotency:
+		return record.ExpiresAt, true
+	default:
+		return shardTime.ToRetention(record.ExpiresAt), true
+	}
+}
+
+// waitForCapacity waits until level 0 can take another table, and fails if the
+// disk has no space for size bytes. Pebble itself never stalls an ingestion.
+func (e *Engine) waitForCapacity(ctx context.Context, size uint64) error {
+	for hasStalled := false; ; hasStalled = true {
+		e.mutex.Lock()
+		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.Level0Depth), e.statsChanged
+		// Without pending maintenance, waiting would not reduce the depth.
+		mustWait := isDeep && !e.scheduler.isIdle.Load()
+		if mustWait && !hasStalled {
+			e.stats.FlushStallCount++
+		}
+		e.mutex.Unlock()
+		if err := e.checkFreeSpace(size); err != nil || !mustWait {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-e.ctx.Done():
+			return context.Cause(e.ctx)
+		}
+	}
+}

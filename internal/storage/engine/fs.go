@@ -1,0 +1,274 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// writebackSize bounds the dirty bytes of a table that is being written, so
+	// that its final sync does not delay the log's.
+	writebackSize   = 256 << 10
+	spaceRetryDelay = 100 * time.Millisecond
+)
+
+// guardedFS is Pebble's view of the disk.
+//
+// Pebble panics, or is left inconsistent, when a write to its MANIFEST, a
+// marker or its directory fails. guardedFS therefore records such a failure,
+// reports success, and ignores every later change. The disk stays as a crash
+// would leave it, Pebble stays able to close, and the engine checks getFailure
+// before it reports anything as durable.
+type guardedFS struct {
+	vfs.FS
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	failure atomic.Pointer[error]
+	// onFailure is nil until Open has succeeded.
+	onFailure atomic.Pointer[func(error)]
+	// ingestContext is the context of the ingestion in progress, if any.
+	ingestContext atomic.Pointer[context.Context]
+	// tableBytes and metadataBytes count the bytes written.
+	tableBytes, metadataBytes atomic.Uint64
+	// pauseCompaction follows each piece of a compaction's output.
+	pauseCompaction func(startTime time.Time)
+}
+
+func (fs *guardedFS) startRuntime(onFailure func(error)) { fs.onFailure.Store(&onFailure) }
+
+func (fs *guardedFS) getFailure() error {
+	if failure := fs.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (fs *guardedFS) recordFailure(err error) {
+	if err == nil || !fs.failure.CompareAndSwap(nil, &err) {
+		return
+	}
+	fs.cancel(err)
+	if onFailure := fs.onFailure.Load(); onFailure != nil && !errors.Is(context.Cause(fs.ctx), ErrClosed) {
+		(*onFailure)(err)
+	}
+}
+
+// checkOpenError records an I/O error during Open, where Pebble's own errors
+// do not distinguish it from damage.
+func (fs *guardedFS) checkOpenError(err error) error {
+	if fs.onFailure.Load() == nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, io.EOF) {
+		fs.recordFailure(err)
+	}
+	return err
+}
+
+// writeMetadata runs write unless the engine has failed. On a full disk it
+// retries until the engine closes or the waiting ingestion is canceled.
+func (fs *guardedFS) writeMetadata(write func() error) {
+	for fs.getFailure() == nil {
+		err := write()
+		ingestContext := fs.ingestContext.Load()
+		if !errors.Is(err, syscall.ENOSPC) || fs.onFailure.Load() == nil || fs.ctx.Err() != nil ||
+			ingestContext != nil && (*ingestContext).Err() != nil {
+			fs.recordFailure(err)
+			return
+		}
+		time.Sleep(spaceRetryDelay)
+	}
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// isUnused matches the WAL and the OPTIONS file, which Pebble creates on every
+// Open even with the WAL disabled. Neither is stored.
+func isUnused(name string) bool {
+	return strings.HasSuffix(name, ".log") || strings.HasSuffix(name, ".dbtmp")
+}
+
+func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTable(name) {
+		if err := context.Cause(fs.ctx); err != nil {
+			return nil, err
+		}
+		file, err := fs.FS.Create(name, category)
+		if err != nil {
+			return nil, err
+		}
+		return &tableFile{File: file, fs: fs, isPaced: category == compactionCategory, resumeTime: time.Now()}, nil
+	}
+	file := &metadataFile{fs: fs}
+	if isUnused(name) {
+		return file, nil
+	}
+	// Pebble creates a MANIFEST, creates its marker and removes the old marker
+	// with no directory sync in between. A power loss could reorder those.
+	fs.writeMetadata(func() error { return file.setFile(fs.FS.Create(name, category)) })
+	directory, _ := fs.OpenDir(fs.PathDir(name))
+	return file, errors.Join(directory.Sync(), directory.Close())
+}
+
+func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
+	file := &metadataFile{fs: fs}
+	fs.writeMetadata(func() error { return file.setFile(fs.FS.OpenDir(name)) })
+	return file, nil
+}
+
+func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil || isTable(name) {
+		return file, fs.checkOpenError(err)
+	}
+	return &metadataFile{File: file, fs: fs}, nil
+}
+
+func (fs *guardedFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := fs.FS.Stat(name)
+	return info, fs.checkOpenError(err)
+}
+
+// List reports no error, because pebble.Open leaks a goroutine if its last listing fails.
+func (fs *guardedFS) List(directory string) ([]string, error) {
+	names, err := fs.FS.List(directory)
+	fs.recordFailure(err)
+	return names, nil
+}
+
+// MkdirAll does nothing: Open has created the directory.
+func (fs *guardedFS) MkdirAll(string, os.FileMode) error { return nil }
+
+func (fs *guardedFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	fs.recordFailure(err)
+	return lock, err
+}
+
+func (fs *guardedFS) Rename(oldName, newName string) error {
+	if !isUnused(oldName) {
+		fs.writeMetadata(func() error { return fs.FS.Rename(oldName, newName) })
+	}
+	return nil
+}
+
+func (fs *guardedFS) Remove(name string) error {
+	if fs.failure.Load() != nil {
+		return nil
+	}
+	return fs.checkOpenError(fs.FS.Remove(name))
+}
+
+// metadataFile is a MANIFEST, a marker or a directory. With a nil File it
+// discards what is written.
+type metadataFile struct {
+	vfs.File
+	fs *guardedFS
+}
+
+func (f *metadataFile) setFile(file vfs.File, err error) error {
+	if err == nil {
+		f.File = file
+	}
+	return err
+}
+
+func (f *metadataFile) Read(data []byte) (int, error) {
+	size, err := f.File.Read(data)
+	return size, f.fs.checkOpenError(err)
+}
+
+func (f *metadataFile) Write(data []byte) (int, error) {
+	if f.File != nil {
+		remainder := data
+		f.fs.writeMetadata(func() error {
+			size, err := f.File.Write(remainder)
+			remainder = remainder[size:]
+			return err
+		})
+		f.fs.metadataBytes.Add(uint64(len(data)))
+	}
+	return len(data), nil
+}
+
+// Sync is never retried: a failed sync may have dropped the dirty pages.
+func (f *metadataFile) Sync() error {
+	if f.File != nil && f.fs.getFailure() == nil {
+		f.fs.recordFailure(f.File.Sync())
+	}
+	return nil
+}
+
+func (f *metadataFile) SyncData() error { return f.Sync() }
+
+func (f *metadataFile) Fd() uintptr { return vfs.InvalidFd }
+
+func (f *metadataFile) Close() error {
+	if f.File != nil {
+		f.fs.recordFailure(f.File.Close())
+	}
+	return nil
+}
+
+// tableFile writes a table in units of writebackSize and starts the writeback
+// of each. Its writes fail once the engine stops, which ends a compaction.
+type tableFile struct {
+	vfs.File
+	fs      *guardedFS
+	buffer  []byte
+	offset  int64
+	isPaced bool
+	// resumeTime is the end of the last pause.
+	resumeTime time.Time
+}
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	// A table that takes one write, such as a lone state key, needs no full buffer.
+	if len(f.buffer) > 0 {
+		f.buffer = slices.Grow(f.buffer, writebackSize-len(f.buffer))
+	}
+	for remainder := data; len(remainder) > 0; {
+		size := min(len(remainder), writebackSize-len(f.buffer))
+		f.buffer, remainder = append(f.buffer, remainder[:size]...), remainder[size:]
+		if len(f.buffer) < writebackSize {
+			break
+		}
+		if err := f.writeBuffer(); err != nil {
+			return 0, err
+		}
+		if _, err := f.SyncTo(f.offset); err != nil {
+			return 0, err
+		}
+		if f.isPaced {
+			f.fs.pauseCompaction(f.resumeTime)
+			f.resumeTime = time.Now()
+		}
+	}
+	return len(data), nil
+}
+
+func (f *tableFile) writeBuffer() error {
+	if err := context.Cause(f.fs.ctx); err != nil {
+		return err
+	}
+	size, err := f.File.Write(f.buffer)
+	f.fs.tableBytes.Add(uint64(size))
+	f.offset += int64(size)
+	f.buffer = f.buffer[:0]
+	return err
+}
+
+func (f *tableFile) Sync() error {
+	if err := f.writeBuffer(); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}
+
+func (f *tableFile) SyncData() error { return f.Sync() }

@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+var errInstallerDone = errors.New("installer is already committed or aborted")
+
+// Installer replaces the content of a span. It is used by one goroutine, and
+// every call fails after the first error.
+type Installer struct {
+	span    keyspace.Span
+	writer  tableWriter
+	lastKey []byte
+	// The expiry times of data records and of idempotency records.
+	deadlines, retentions stagedHistogram
+	err                   error
+}
+
+// NewInstaller returns an installer for span. It does no I/O.
+func (e *Engine) NewInstaller(span keyspace.Span) *Installer {
+	return &Installer{
+		span:   span,
+		writer: tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize)},
+	}
+}
+
+// Add stages an encoded record. Keys must ascend and be inside the span.
+func (i *Installer) Add(key, record []byte) error {
+	if i.err != nil {
+		return i.err
+	}
+	if err := i.addRecord(key, record); err != nil {
+		i.err = fmt.Errorf("install shard %d: %w", i.span.Shard, err)
+	}
+	return i.err
+}
+
+func (i *Installer) addRecord(key, value []byte) error {
+	if len(key) < keyspace.PrefixSize || bytes.Compare(key, i.span.Start) < 0 || bytes.Compare(key, i.span.End) >= 0 {
+		return fmt.Errorf("key %.16x is outside the span [%x, %x)", key, i.span.Start, i.span.End)
+	}
+	if bytes.Compare(key, i.lastKey) <= 0 {
+		return fmt.Errorf("key %.16x is not above the previous key %.16x", key, i.lastKey)
+	}
+	record, err := keyspace.DecodeRecord(value)
+	if err != nil || record.Version == 0 {
+		return fmt.Errorf("record of key %.16x is malformed or empty", key)
+	}
+	i.lastKey = append(i.lastKey[:0], key...)
+	switch {
+	case record.ExpiresAt == 0:
+	case keyspace.GetKind(key) == keyspace.KindIdempotency:
+		i.retentions.addRecord(len(key)+len(value), record.ExpiresAt)
+	default:
+		i.deadlines.addRecord(len(key)+len(value), record.ExpiresAt)
+	}
+	tableCount := len(i.writer.paths)
+	if err := i.writer.addEntry(key, value); err != nil || len(i.writer.paths) == tableCount {
+		return err
+	}
+	return i.writer.engine.checkFreeSpace(0)
+}
+
+// Commit atomically and durably replaces the whole span with state and the
+// added records. Without records it erases or creates a shard, and may use the
+// free-space reserve.
+func (i *Installer) Commit(ctx context.Context, state *nodev1.AppliedState) error {
+	defer i.Abort()
+	if i.err != nil {
+		return i.err
+	}
+	if err := i.commitTables(ctx, state); err != nil {
+		return fmt.Errorf("install shard %d: %w", i.span.Shard, err)
+	}
+	return nil
+}
+
+func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState) error {
+	e, writer := i.writer.engine, &i.writer
+	if state == nil {
+		return errors.New("state is nil")
+	}
+	if err := e.beginCall(); err != nil {
+		return err
+	}
+	defer e.calls.Done()
+	histogram, shardTime := newExpiryHistogram(), shardtime.FromState(state)
+	i.deadlines.addTo(histogram, shardTime.RetentionLag)
+	i.retentions.addTo(histogram, 0)
+	histogram = histogram.cloneAt(shardTime.GetRetention())
+	writer.logIndex = state.Index
+	if err := writer.addStateTable(i.span, state, histogram); err != nil {
+		return err
+	}
+	shard, err := e.lockShard(ctx, i.span)
+	if err != nil {
+		return err
+	}
+	defer shard.unlock()
+	shard.filter.Store(nil)
+	shard.flushedHashes = nil
+	shard.flushedTime.Store(nil)
+	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{Start: i.span.StateKey, End: i.span.End}); err != nil {
+		return err
+	}
+	writer.paths, shard.rewrite = nil, nil
+	shard.discardedBytes.Store(0)
+	e.setExpiryState(shard, histogram, state)
+	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
+	return nil
+}
+
+// Abort deletes the staged tables. It is harmless after Commit.
+func (i *Installer) Abort() {
+	i.writer.removeTables()
+	if i.err == nil {
+		i.err = errInstallerDone
+	}
+}

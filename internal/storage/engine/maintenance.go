@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/priority"
+	"github.com/dorellpay/onelog/internal/wakeup"
+)
+
+const (
+	// maintenanceRetryDelay follows a failed compaction or rewrite, and doubles while
+	// they keep failing. Pebble's own scheduler retries at once, and polls every 100 ms when idle.
+	maintenanceRetryDelay    = time.Second
+	maxMaintenanceRetryDelay = 16 * time.Second
+)
+
+// scheduler is the pebble.CompactionScheduler and the work queue of
+// runMaintenance, which alone starts compactions and rewrites.
+type scheduler struct {
+	db           pebble.DBForCompaction
+	wakeup       chan struct{}
+	runningCount atomic.Int32
+	// failure is the latest error for which no retry delay has begun.
+	failure atomic.Pointer[error]
+	// isIdle is false from a wakeup until no work remains.
+	isIdle atomic.Bool
+
+	mutex sync.Mutex
+	// expiryCandidates may need a rewrite. Each shard occurs at most once.
+	expiryCandidates []*shard
+}
+
+func newScheduler() *scheduler { return &scheduler{wakeup: make(chan struct{}, 1)} }
+
+func (s *scheduler) notify() {
+	s.isIdle.Store(false)
+	wakeup.Signal(s.wakeup)
+}
+
+func (s *scheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
+func (s *scheduler) Unregister()                               {}
+func (s *scheduler) UpdateGetAllowedWithoutPermission()        { s.notify() }
+
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	s.notify()
+	return false, nil
+}
+
+// The scheduler is also the grant of every compaction.
+
+func (s *scheduler) Started()                                          { priority.LowerPermanently() }
+func (s *scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (s *scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+func (s *scheduler) Done() {
+	s.runningCount.Add(-1)
+	s.notify()
+}
+
+func (s *scheduler) startCompactions() {
+	for int(s.runningCount.Load()) < s.db.GetAllowedWithoutPermission() && s.failure.Load() == nil {
+		s.runningCount.Add(1)
+		if !s.db.Schedule(s) {
+			s.runningCount.Add(-1)
+			return
+		}
+	}
+}
+
+func (s *scheduler) addExpiryCandidate(shard *shard) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Contains(s.expiryCandidates, shard) {
+		s.expiryCandidates = append(s.expiryCandidates, shard)
+	}
+	s.notify()
+}
+
+func (s *scheduler) countExpiryCandidates() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.expiryCandidates)
+}
+
+func (s *scheduler) takeExpiryCandidate() *shard {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shard := s.expiryCandidates[0]
+	s.expiryCandidates = s.expiryCandidates[1:]
+	return shard
+}
+
+// runMaintenance runs compactions and rewrites until the engine stops. The two
+// never overlap, because a rewrite would cancel a compaction of its range.
+// Rewrites come first, since they make compactions unnecessary. When level 0 is
+// twice as deep as its target the two alternate, so that neither starves.
+func (e *Engine) runMaintenance() {
+	priority.LowerPermanently()
+	s := e.scheduler
+	var current *shard // The shard whose rewrite has begun.
+	mayCompact, retryDelay := true, time.Duration(0)
+	var retryTime time.Time
+	clearFailure := func(stats *Stats) { stats.MaintenanceProblem, retryDelay = "", 0 }
+	for e.ctx.Err() == nil {
+		e.refreshStats()
+		if failure := s.failure.Swap(nil); failure != nil {
+			retryDelay = min(max(2*retryDelay, maintenanceRetryDelay), maxMaintenanceRetryDelay)
+			e.updateStats(func(stats *Stats) { stats.MaintenanceProblem = (*failure).Error() })
+			if clock.Sleep(e.ctx, retryDelay) != nil {
+				return
+			}
+			retryTime = time.Now()
+		} else if retryDelay > 0 && time.Since(retryTime) > 4*maxMaintenanceRetryDelay {
+			// Under sustained load the work may never run out.
+			e.updateStats(clearFailure)
+		}
+		hasRewrite := current != nil || s.countExpiryCandidates() > 0
+		if !hasRewrite || mayCompact && e.GetStats().Level0Depth >= uint64(2*e.tuning.Level0Depth) {
+			s.startCompactions()
+			mayCompact = false
+		}
+		if s.runningCount.Load() == 0 && s.failure.Load() == nil {
+			if hasRewrite {
+				current, mayCompact = e.continueRewrite(current), true
+				continue
+			}
+			if len(s.wakeup) == 0 {
+				e.updateStats(func(stats *Stats) {
+					clearFailure(stats)
+					s.isIdle.Store(true)
+				})
+			}
+		}
+		select {
+		case <-s.wakeup:
+			s.isIdle.Store(false)
+		case <-e.ctx.Done():
+		}
+	}
+}
+
+// continueRewrite processes one chunk of shard, or else of the next candidate,
+// and returns the shard to continue with.
+func (e *Engine) continueRewrite(shard *shard) *shard {
+	if shard == nil {
+		shard = e.scheduler.takeExpiryCandidate()
+	}
+	startTime := time.Now()
+	hasMore, liveShare, err := e.reclaimExpired(shard)
+	// A chunk holds its shard's lock, so the pause follows it. Only the copying
+	// counts, or records with short TTLs would arrive faster than they are dropped.
+	e.pauseMaintenance(time.Now().Add(-time.Duration(liveShare * float64(time.Since(startTime)))))
+	if err != nil {
+		// The retry goes last, so that a shard that fails does not block the others.
+		e.handleMaintenanceError(err)
+		e.scheduler.addExpiryCandidate(shard)
+		return nil
+	}
+	if !hasMore {
+		return nil
+	}
+	return shard
+}
+
+func (e *Engine) handleMaintenanceError(err error) {
+	err = e.checkError(err)
+	e.scheduler.failure.Store(&err)
+	// A failed compaction has discarded nothing.
+	for _, shard := range *e.shards.Load() {
+		shard.discardedBytes.Store(0)
+	}
+	if e.ctx.Err() == nil {
+		e.options.Logger.Warn("table maintenance failed and will be retried", "error", err)
+	}
+}

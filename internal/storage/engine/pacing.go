@@ -1,0 +1,38 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
+)
+
+const (
+	// compactionCategory is what Pebble passes to Create for the output of a compaction.
+	compactionCategory = "pebble-compaction"
+	// maxPauseFactor is the length of a pause, in durations of the work before it.
+	maxPauseFactor = 15
+	maxPause       = 2 * time.Second
+	// maxCongestionPause lets maintenance progress on a disk that stays congested.
+	maxCongestionPause = 10 * time.Second
+)
+
+// pauseMaintenance follows a piece of compaction or rewriting that began at startTime.
+//
+// The shards of a node flush at equal rates, so they all need a compaction at once, and
+// at full speed those would delay the log's syncs. The pauses spread them out. They
+// shorten as level 0 deepens, and end at twice its target, well before flushes stall.
+// A pause also outlasts a congestion of the disk.
+func (e *Engine) pauseMaintenance(startTime time.Time) {
+	target := int64(e.tuning.Level0Depth)
+	e.mutex.Lock()
+	headroom := min(2*target-int64(e.stats.Level0Depth), target)
+	e.mutex.Unlock()
+	if headroom <= 0 || e.isShortOfSpace.Load() {
+		return
+	}
+	pauseStart := time.Now()
+	pause := min(pauseStart.Sub(startTime)*time.Duration(maxPauseFactor*headroom)/time.Duration(target), maxPause)
+	for pause > 0 && clock.Sleep(e.ctx, pause) == nil {
+		pause = min(e.options.Congestion.GetRemainingTime(), maxCongestionPause*time.Duration(headroom)/time.Duration(target)-time.Since(pauseStart))
+	}
+}

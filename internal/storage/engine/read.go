@@ -1,0 +1,267 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+)
+
+// pinnedIterator pins the tables that existed at its creation, until it or the
+// engine closes.
+type pinnedIterator struct {
+	engine     *Engine
+	iterator   *pebble.Iterator
+	generation uint64
+}
+
+func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.ctx.Err() != nil {
+		return pinnedIterator{}, context.Cause(e.ctx)
+	}
+	var iterator *pebble.Iterator
+	var err error
+	if e.previousTables != nil {
+		iterator, err = e.previousTables.Clone(pebble.CloneOptions{IterOptions: options})
+	} else {
+		iterator, err = e.db.NewIter(options)
+	}
+	if err != nil {
+		return pinnedIterator{}, err
+	}
+	e.iterators[iterator] = struct{}{}
+	return pinnedIterator{e, iterator, e.generation.Load()}, nil
+}
+
+func (p *pinnedIterator) beginCall() error {
+	if p.iterator == nil {
+		return ErrClosed
+	}
+	return p.engine.beginCall()
+}
+
+// Close releases the tables. It may be called twice, and after Engine.Close.
+func (p *pinnedIterator) Close() error {
+	e, iterator := p.engine, p.iterator
+	p.iterator = nil
+	e.mutex.Lock()
+	if e.closed || iterator == nil {
+		e.mutex.Unlock()
+		return nil
+	}
+	delete(e.iterators, iterator)
+	e.calls.Add(1)
+	e.mutex.Unlock()
+	defer e.calls.Done()
+	return e.checkError(iterator.Close())
+}
+
+// Reader does point lookups on the tables at its creation. It is used by one
+// goroutine.
+type Reader struct{ pinnedIterator }
+
+// NewReader returns a reader, which the caller closes. It does no I/O.
+func (e *Engine) NewReader() (*Reader, error) {
+	pinned, err := e.pinTables(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{pinned}, nil
+}
+
+// Get returns a copy of the encoded record of key, or nil. The record may have expired.
+func (r *Reader) Get(key []byte) ([]byte, error) {
+	if err := r.beginCall(); err != nil {
+		return nil, err
+	}
+	defer r.engine.calls.Done()
+	shard := r.engine.findShard(key)
+	if !r.engine.checkFilter(shard, key, r.generation) {
+		return nil, nil
+	}
+	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
+	if len(value) == 0 && err == nil {
+		r.engine.countMiss(shard)
+		return nil, nil
+	}
+	if expiresAt, _ := getExpiry(key, value, &shardtime.Time{}); shard != nil && isDiscardable(key, value, expiresAt) {
+		shard.discardableHitCount.Add(1)
+	}
+	return value, r.engine.checkError(err)
+}
+
+// findValue chooses between Pebble's two lookups. DB.Get stops at the newest
+// version but skips the Bloom filters of the last level, so it suits a key that
+// is likely to exist. It reads the current tables, which equal the reader's if
+// no ingestion has overlapped the reader's lifetime. The iterator uses every
+// filter, but reads a block of each table that has a version of the key.
+func (r *Reader) findValue(key []byte, isLikely bool) ([]byte, error) {
+	e := r.engine
+	if isLikely && r.generation%2 == 0 && r.generation == e.generation.Load() {
+		value, closer, err := e.db.Get(key)
+		if err == nil {
+			value = bytes.Clone(value)
+			err = closer.Close()
+		} else if errors.Is(err, pebble.ErrNotFound) {
+			err = nil
+		}
+		if r.generation == e.generation.Load() {
+			return value, err
+		}
+	}
+	if !r.iterator.SeekPrefixGE(key) {
+		return nil, r.iterator.Error()
+	}
+	value, err := r.iterator.ValueAndErr()
+	return bytes.Clone(value), err
+}
+
+const (
+	// A step of a walk ends at a deleted or expired record once it has passed
+	// maxStepDeadCount of them, or has read maxStepBlockBytes of the tables.
+	maxStepDeadCount  = 8192
+	maxStepBlockBytes = 16 << 20
+)
+
+// View is a key range of the tables and of memtables at its creation. It is read
+// once, in ascending key order, by one goroutine at a time.
+type View struct {
+	pinnedIterator
+	lower, upper []byte
+	snapshots    []memtable.Snapshot
+
+	// The first step positions the cursors.
+	isStarted       bool
+	tableCursor     tableCursor
+	memtableCursors []memtable.Cursor
+}
+
+// NewView returns a view of the records in [lower, upper), which the caller
+// closes. tables are ordered newest first, and nil ones are ignored. The caller
+// is the goroutine that writes them. It does no I/O, and reads no record.
+func (e *Engine) NewView(lower, upper []byte, tables ...*memtable.Table) (*View, error) {
+	if bytes.Compare(lower, upper) > 0 {
+		return nil, fmt.Errorf("view: lower bound %x is above upper bound %x", lower, upper)
+	}
+	view := &View{lower: bytes.Clone(lower), upper: bytes.Clone(upper)}
+	for _, table := range tables {
+		if table != nil {
+			view.snapshots = append(view.snapshots, table.TakeSnapshot())
+		}
+	}
+	var err error
+	options := &pebble.IterOptions{LowerBound: view.lower, UpperBound: view.upper, SkipPoint: view.tableCursor.observeKey}
+	if view.pinnedIterator, err = e.pinTables(options); err != nil {
+		return nil, err
+	}
+	view.tableCursor.iterator = view.iterator
+	return view, nil
+}
+
+// Walk visits the records that are live at shardTime, until visit returns false.
+// The arguments are valid during the call only.
+func (v *View) Walk(shardTime shardtime.Time, visit func(key, record []byte) bool) error {
+	for {
+		if lastKey, err := v.WalkStep(shardTime, visit); lastKey == nil {
+			return err
+		}
+	}
+}
+
+// WalkStep is Walk with a bound on the work for records that it does not visit.
+// At that bound it returns the last key that it has passed, and the next step
+// continues after that key. Otherwise lastKey is nil, and the walk has ended.
+func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte) bool) (lastKey []byte, err error) {
+	if err := v.beginCall(); err != nil {
+		return nil, err
+	}
+	defer v.engine.calls.Done()
+	tables := &v.tableCursor
+	maxBlockBytes := tables.getBlockBytes() + maxStepBlockBytes
+	if !v.isStarted {
+		v.isStarted = true
+		for _, snapshot := range v.snapshots {
+			v.memtableCursors = snapshot.AppendCursors(v.memtableCursors, v.lower, v.upper)
+		}
+		tables.seekKey(v.lower)
+	}
+	for deadCount := 0; lastKey == nil; {
+		if v.engine.ctx.Err() != nil {
+			return nil, context.Cause(v.engine.ctx)
+		}
+		// An error must stop the walk before any later memtable key is visited.
+		if err := v.iterator.Error(); err != nil {
+			return nil, v.engine.checkError(err)
+		}
+		key, value := findLowestEntry(v.memtableCursors)
+		// order is negative if the tables have the lowest key, and positive if only a memtable has it.
+		order := 1
+		if tables.hasKey() && key == nil {
+			order = -1
+		} else if tables.hasKey() {
+			order = bytes.Compare(tables.key, key)
+		}
+		switch {
+		case order < 0:
+			if value, err = tables.getValue(); err != nil {
+				return nil, v.engine.checkError(err)
+			}
+			key = tables.key
+		case key == nil:
+			return nil, nil
+		default:
+			advanceCursors(v.memtableCursors, key)
+		}
+		if _, isLive := getExpiry(key, value, &shardTime); isLive && !isStateKey(key) {
+			if !visit(key, value) {
+				return nil, nil
+			}
+		} else if deadCount++; deadCount == maxStepDeadCount || order <= 0 && tables.getBlockBytes() > maxBlockBytes {
+			lastKey = bytes.Clone(key)
+		}
+		if order <= 0 {
+			tables.advanceKey()
+		}
+	}
+	return lastKey, nil
+}
+
+func isStateKey(key []byte) bool {
+	return len(key) == keyspace.PrefixSize && keyspace.GetKind(key) == keyspace.KindState
+}
+
+// findLowestEntry returns the lowest key of the cursors and its value in the
+// first cursor that has it, or nil if all are exhausted.
+func findLowestEntry(cursors []memtable.Cursor) (lowestKey, lowestValue []byte) {
+	for index := range cursors {
+		cursor := &cursors[index]
+		if cursor.GetCount() == 0 {
+			continue
+		}
+		if key, value := cursor.GetEntry(); lowestKey == nil || bytes.Compare(key, lowestKey) < 0 {
+			lowestKey, lowestValue = key, value
+		}
+	}
+	return lowestKey, lowestValue
+}
+
+// advanceCursors advances every cursor that is at key.
+func advanceCursors(cursors []memtable.Cursor, key []byte) {
+	for index := range cursors {
+		cursor := &cursors[index]
+		if cursor.GetCount() == 0 {
+			continue
+		}
+		if current, _ := cursor.GetEntry(); bytes.Equal(current, key) {
+			cursor.Advance()
+		}
+	}
+}

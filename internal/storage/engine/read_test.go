@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// walkSteps reads a span step by step, and returns the live records and the step count.
+func walkSteps(t *testing.T, engine *Engine, shardTime uint64, table *memtable.Table) (records map[string]string, stepCount int) {
+	view, err := engine.NewView(testSpans[0].Start, testSpans[0].End, table)
+	require.NoError(t, err)
+	defer view.Close()
+	records = map[string]string{}
+	for lastKey := testSpans[0].Start; lastKey != nil; stepCount++ {
+		highestKey := string(lastKey)
+		lastKey, err = view.WalkStep(shardtime.Time{Deadline: shardTime}, func(key, record []byte) bool {
+			require.Greater(t, string(key), highestKey)
+			highestKey, records[string(key)] = string(key), string(record)
+			return true
+		})
+		require.NoError(t, err)
+		require.True(t, lastKey == nil || string(lastKey) > highestKey, "step ends at %q, after %q", lastKey, highestKey)
+	}
+	return records, stepCount
+}
+
+func TestWalkStep_PassesBoundedAmountOfDeadRecordsAndOmitsNoLiveOne(t *testing.T) {
+	const expiresAt = 1000
+	for name, test := range map[string]struct {
+		recordCount, valueSize, expectedStepCount int
+		// deadRecord replaces all but three records.
+		deadRecord []byte
+		isFlushed  bool
+	}{
+		"deleted in memtable":   {3*maxStepDeadCount + 10, 1, 4, nil, false},
+		"deleted in tables":     {3*maxStepDeadCount + 10, 1, 4, nil, true},
+		"expired in memtable":   {3*maxStepDeadCount + 10, 1, 4, makeRecord(2, expiresAt, 1), false},
+		"expired in tables":     {3*maxStepDeadCount + 10, 1, 4, makeRecord(2, expiresAt, 1), true},
+		"expired operands":      {3*maxStepDeadCount + 10, 1, 4, makeRecord(2, expiresAt, 20), true},
+		"deleted large records": {24, 1 << 20, 2, nil, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := makeOptions(simdisk.New(1), &callbackLog{})
+			options.Tuning, options.MemtableBudget = GetDefaultTuning(), 0
+			options.Tuning.ExpiredPercent = neverExpiredPercent
+			engine, err := Open(options)
+			require.NoError(t, err)
+			defer engine.Close()
+			records, changes, record := map[string]string{}, map[string]string{}, string(makeRecord(1, 0, test.valueSize))
+			for number := range test.recordCount {
+				key := string(makeKey(testSpans[0], number))
+				if records[key] = record; number != 0 && number != test.recordCount/2 && number != test.recordCount-1 {
+					changes[key] = string(test.deadRecord)
+				}
+			}
+			model := shardModel{}.applyRecords(records, 1)
+			require.NoError(t, flushRecords(engine, testSpans[0], records, model))
+			table := makeTable(changes)
+			if model = model.applyRecords(changes, 0); test.isFlushed {
+				require.NoError(t, flushRecords(engine, testSpans[0], changes, model))
+				table = nil
+			}
+			expected := model.applyRecords(nil, expiresAt).records
+			actual, stepCount := walkSteps(t, engine, expiresAt, table)
+			require.Len(t, expected, 3)
+			require.True(t, maps.Equal(expected, actual), "%d records, expected 3", len(actual))
+			require.Equal(t, test.expectedStepCount, stepCount)
+		})
+	}
+}

@@ -1,0 +1,159 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// shard is what the engine remembers about one span.
+type shard struct {
+	span keyspace.Span
+	// filter is nil or has every stored key. It is replaced under lock.
+	filter atomic.Pointer[keyFilter]
+	// missBudget counts failed lookups down to the next considerFilter, and
+	// missCount, which only that function uses, sums them since the last scan.
+	missBudget atomic.Int64
+	missCount  int64
+	// hasMisses is set by the first considerFilter.
+	hasMisses atomic.Bool
+	// flushedTime is nil, or a time at which only records have expired that also have
+	// at the time in the state key.
+	flushedTime atomic.Pointer[shardtime.Time]
+	// discardedBytes counts the expired values that compactions have discarded,
+	// and that histogram still includes.
+	discardedBytes atomic.Uint64
+	// discardableHitCount counts the lookups of discardable records since the last flush.
+	discardableHitCount atomic.Uint64
+
+	// lock serializes the flushes, installations and rewrite chunks of the
+	// span, and guards the fields below.
+	lock chan struct{}
+	// histogram is the one in the state key, less the bytes discarded since. It
+	// is nil until that is read.
+	histogram *expiryHistogram
+	// isIdle lowers the threshold of the next check for a rewrite.
+	isIdle bool
+	// rewrite is the rewrite in progress, if any.
+	rewrite *rewriteProgress
+	// flushedHashes is not nil during the scan for a filter. It collects the
+	// keys that the scan does not see. An installation cancels the scan with nil.
+	flushedHashes []uint64
+}
+
+// LoadState returns the flushed state of a shard, or nil if the shard was never
+// stored. It also registers the shard for expiry.
+func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
+	if err := e.beginCall(); err != nil {
+		return nil, err
+	}
+	defer e.calls.Done()
+	shard, err := e.lockShard(context.Background(), span)
+	if err != nil {
+		return nil, err
+	}
+	defer shard.unlock()
+	state, histogram, err := e.readState(span)
+	if err != nil {
+		return nil, err
+	}
+	e.setExpiryState(shard, histogram, state)
+	return state, nil
+}
+
+// searchShards returns the shards and the index of the first that ends above key.
+func (e *Engine) searchShards(key []byte) ([]*shard, int) {
+	shards := *e.shards.Load()
+	index, isEnd := slices.BinarySearchFunc(shards, key, func(s *shard, key []byte) int { return bytes.Compare(s.span.End, key) })
+	if isEnd {
+		index++
+	}
+	return shards, index
+}
+
+// findShard returns the registered shard whose span has key, or nil.
+func (e *Engine) findShard(key []byte) *shard {
+	if shards, index := e.searchShards(key); index < len(shards) && bytes.Compare(key, shards[index].span.StateKey) >= 0 {
+		return shards[index]
+	}
+	return nil
+}
+
+// lockShard registers and locks the shard of span.
+func (e *Engine) lockShard(ctx context.Context, span keyspace.Span) (*shard, error) {
+	e.mutex.Lock()
+	entry := e.findShard(span.StateKey)
+	if entry == nil {
+		entry = &shard{span: span, lock: make(chan struct{}, 1)}
+		entry.missBudget.Store(e.tuning.MinMissCount)
+		shards, index := e.searchShards(span.StateKey)
+		shards = slices.Insert(slices.Clone(shards), index, entry)
+		e.shards.Store(&shards)
+	}
+	e.mutex.Unlock()
+	return entry, e.acquireLock(ctx, entry.lock)
+}
+
+func (s *shard) unlock() { <-s.lock }
+
+// setExpiryState records the durable histogram and shard time of a locked shard.
+func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state *nodev1.AppliedState) {
+	shard.histogram = histogram
+	shard.flushedTime.Store(new(shardtime.FromState(state)))
+	if histogram.expiredBytes >= e.getMinRewriteGain() {
+		e.scheduler.addExpiryCandidate(shard)
+	}
+}
+
+// readState returns a nil state and an empty histogram for a shard that was never stored.
+func (e *Engine) readState(span keyspace.Span) (*nodev1.AppliedState, *expiryHistogram, error) {
+	value, closer, err := e.db.Get(span.StateKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, newExpiryHistogram(), nil
+	}
+	var stored storedState
+	if err == nil {
+		defer closer.Close()
+		stored, err = decodeState(value)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("read state of shard %d: %w", span.Shard, e.checkError(err))
+	}
+	if stored.shard != span.Shard {
+		return nil, nil, fmt.Errorf("read state of shard %d: key %x belongs to shard %d", span.Shard, span.StateKey, stored.shard)
+	}
+	return stored.applied, stored.histogram, nil
+}
+
+// storedState is the value of a state key.
+type storedState struct {
+	shard     uint32
+	histogram *expiryHistogram
+	applied   *nodev1.AppliedState
+}
+
+func encodeState(state storedState) ([]byte, error) {
+	message, err := state.applied.MarshalVT()
+	return append(state.histogram.appendEncoding(binary.AppendUvarint(nil, uint64(state.shard))), message...), err
+}
+
+func decodeState(value []byte) (storedState, error) {
+	decoder := wire.NewDecoder(value)
+	state := storedState{uint32(decoder.ReadUvarint()), decodeExpiryHistogram(&decoder), &nodev1.AppliedState{}}
+	if err := errors.Join(state.applied.UnmarshalVT(decoder.ReadRaw(decoder.Len())), decoder.Err()); err != nil {
+		return storedState{}, fmt.Errorf("%w: decode state: %w", disk.ErrCorrupt, err)
+	}
+	return state, nil
+}

@@ -1,0 +1,54 @@
+package engine
+
+// Stats describes the engine. Counters start at 0 on Open.
+type Stats struct {
+	// TableBytes and TableCount describe the live tables.
+	TableBytes, TableCount uint64
+	// Level0Depth is the highest number of overlapping tables in level 0.
+	Level0Depth uint64
+	// FlushCount counts flushed memtables, and FlushStallCount the calls of
+	// Flush that waited for level 0.
+	FlushCount, FlushStallCount uint64
+	// Bytes written, by cause. WALBytes is Pebble's own count, and is always 0.
+	FlushBytes, CompactionBytes, ExpiryBytes, SnapshotBytes, ManifestBytes, WALBytes uint64
+	// RewriteBacklog is the number of shards that wait for an expiry check or rewrite.
+	RewriteBacklog uint64
+	// FilterBytes is the memory of the key filters.
+	FilterBytes uint64
+	// The cache figures are those of the last flush or compaction.
+	CacheBytes, CacheHitCount, CacheMissCount uint64
+	// MaintenanceProblem is the error of a failed compaction or rewrite, until the retries have succeeded.
+	MaintenanceProblem string
+}
+
+// GetStats returns the current figures. It never waits for I/O.
+func (e *Engine) GetStats() Stats {
+	e.mutex.Lock()
+	stats := e.stats
+	e.mutex.Unlock()
+	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.countExpiryCandidates()), uint64(e.getFilterBytes())
+	return stats
+}
+
+func (e *Engine) updateStats(update func(*Stats)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	update(&e.stats)
+	close(e.statsChanged)
+	e.statsChanged = make(chan struct{})
+}
+
+// refreshStats copies Pebble's metrics, which waits for a MANIFEST write in progress.
+func (e *Engine) refreshStats() {
+	metrics := e.db.Metrics()
+	total := metrics.Total()
+	e.updateStats(func(stats *Stats) {
+		stats.TableBytes, stats.TableCount = metrics.Table.Local.LiveSize, uint64(total.TablesCount)
+		stats.Level0Depth = uint64(metrics.Levels[0].Sublevels)
+		stats.CompactionBytes = max(stats.CompactionBytes, total.TableBytesCompacted)
+		// WAL.BytesWritten is derived from the input of level 0, so it counts compactions within that level.
+		stats.ManifestBytes, stats.WALBytes = e.fs.metadataBytes.Load(), metrics.WAL.BytesIn
+		stats.CacheBytes = uint64(metrics.BlockCache.Size)
+		stats.CacheHitCount, stats.CacheMissCount = uint64(metrics.BlockCache.Hits), uint64(metrics.BlockCache.Misses)
+	})
+}

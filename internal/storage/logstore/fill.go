@@ -1,0 +1,96 @@
+package logstore
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+)
+
+// zeroFillSize is the size of each write that fills a new segment. A commit
+// may queue behind one such write in the device.
+const zeroFillSize = 256 << 10
+
+// zeroFill is a new segment file that is being filled with zeros. Overwriting
+// written blocks changes no file metadata, which makes each sync cheaper.
+type zeroFill struct {
+	path   string
+	file   disk.DirectFile
+	offset int64
+}
+
+// getFillLimit returns how much of a new segment is due. While the writer has a spare, the fill keeps
+// pace with the active segment and ends with four fifths of it, because a burst would delay the syncs.
+func (m *maintainer) getFillLimit() int64 {
+	s := m.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.index.segments) == 0 || m.lastPreparedSequence <= s.index.getActiveSegment().sequence {
+		return s.options.SegmentSize
+	}
+	return min(zeroFillSize+s.index.getActiveSegment().dataSize*5/4, s.options.SegmentSize)
+}
+
+// continueFill creates or extends the file at path, and reports whether it is complete and synced.
+// After an error the file does not exist.
+func (m *maintainer) continueFill(path string) (isComplete bool, err error) {
+	s, size := m.store, m.store.options.SegmentSize
+	if m.fill == nil {
+		// Without this check, each retry on a full disk would take its last free bytes.
+		if usage, err := s.directory.fs.GetDiskUsage(s.directory.path); err != nil {
+			return false, err
+		} else if usage.AvailBytes < uint64(size) {
+			return false, syscall.ENOSPC
+		}
+		empty, err := s.directory.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return false, err
+		}
+		m.fill = &zeroFill{path: path}
+		// This reserves the blocks that the fill may skip. If it fails, their first write waits for space.
+		_ = empty.Preallocate(0, size)
+		if err = empty.Close(); err == nil {
+			m.fill.file, err = s.directory.openForWrite(path)
+		}
+		if err != nil {
+			m.fill = nil
+			return false, errors.Join(err, s.directory.fs.Remove(path))
+		}
+	}
+	if m.zeros == nil {
+		m.zeros = disk.NewAlignedBuffer(int(min(size, zeroFillSize)))
+	}
+	for fill := m.fill; err == nil && fill.offset < size && min(fill.offset+zeroFillSize, size) <= m.getFillLimit(); {
+		if s.options.Congestion.GetRemainingTime() > 0 && fill.offset+zeroFillSize < size {
+			// The fill doubles the log's writes. Skipped blocks read as zeros too, and cost each sync a metadata write.
+			fill.offset += zeroFillSize
+			continue
+		}
+		var count int
+		count, err = fill.file.WriteAt(m.zeros[:min(zeroFillSize, size-fill.offset)], fill.offset)
+		fill.offset += int64(count)
+		s.addOverheadBytes(int64(count))
+	}
+	if isComplete = err == nil && m.fill.offset == size; isComplete {
+		err = m.fill.file.SyncData()
+	}
+	if err != nil {
+		return false, errors.Join(err, m.cancelFill())
+	}
+	if isComplete {
+		err, m.fill = m.fill.file.Close(), nil
+	}
+	return isComplete, err
+}
+
+// cancelFill deletes the incomplete file, if there is one.
+func (m *maintainer) cancelFill() error {
+	fill := m.fill
+	if fill == nil {
+		return nil
+	}
+	m.fill = nil
+	return errors.Join(fill.file.Close(), m.store.directory.fs.Remove(fill.path))
+}

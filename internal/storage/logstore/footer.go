@@ -1,0 +1,186 @@
+package logstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+// A footer ends a sealed segment or a moved file:
+//
+//	one location table per shard | summary | summary size (4) | salted summary CRC (4)
+//
+// Open reads only the summary. A location table is read when its entries are.
+const footerTrailerSize = 8
+
+// Generous estimates of a footer's size per record and per shard.
+const (
+	footerBytesPerRecord = 12
+	footerBytesPerShard  = 64
+)
+
+// span is a checksummed byte range of a file.
+type span struct{ offset, size, checksum uint32 }
+
+func (s span) getEnd() int64 { return int64(s.offset) + int64(s.size) }
+
+// slice returns the span's verified bytes from data, which starts at dataOffset.
+func (s span) slice(data []byte, dataOffset int64) ([]byte, error) {
+	content := data[int64(s.offset)-dataOffset:][:s.size]
+	if disk.UpdateChecksum(0, content) != s.checksum {
+		return nil, fmt.Errorf("checksum mismatch in %d bytes at offset %d: %w", s.size, s.offset, disk.ErrCorrupt)
+	}
+	return content, nil
+}
+
+// location is the body of an append record. Its entries are live up to the
+// next location's firstIndex.
+type location struct {
+	span
+	firstIndex uint64
+}
+
+// footerExtent describes one shard's entries in a file.
+type footerExtent struct {
+	shard      uint32
+	firstIndex uint64
+	// previousSequence is the segment that holds entry firstIndex-1, or 0.
+	previousSequence uint64
+	// locations is the input of encodeFooter, and table is where they are stored.
+	locations []location
+	table     span
+}
+
+type footer struct {
+	// dataSize is the end of the last frame or moved record.
+	dataSize int64
+	extents  []footerExtent
+	// checkpoint is empty in a moved file.
+	checkpoint []byte
+}
+
+// encodeFooter returns the footer's bytes and sets each table, except for its offset.
+func encodeFooter(f *footer, salt uint64) []byte {
+	sizeEstimate := len(f.checkpoint) + footerTrailerSize
+	for _, e := range f.extents {
+		sizeEstimate += footerBytesPerShard + len(e.locations)*footerBytesPerRecord
+	}
+	data := make([]byte, 0, sizeEstimate)
+	summary := appendUvarints(nil, uint64(f.dataSize), uint64(len(f.extents)))
+	for i := range f.extents {
+		e, start := &f.extents[i], len(data)
+		data = appendLocations(data, e.locations)
+		e.table = span{size: uint32(len(data) - start), checksum: disk.UpdateChecksum(0, data[start:])}
+		summary = appendUvarints(summary, uint64(e.shard), e.firstIndex, e.previousSequence, uint64(e.table.size))
+		summary = binary.LittleEndian.AppendUint32(summary, e.table.checksum)
+	}
+	summary = append(summary, f.checkpoint...)
+	data = binary.LittleEndian.AppendUint32(append(data, summary...), uint32(len(summary)))
+	return binary.LittleEndian.AppendUint32(data, disk.UpdateChecksum(uint32(salt), summary))
+}
+
+// setTableOffsets sets the offset of each table, given that of the footer.
+func (f *footer) setTableOffsets(offset int64) {
+	for i := range f.extents {
+		f.extents[i].table.offset = uint32(offset)
+		offset += int64(f.extents[i].table.size)
+	}
+}
+
+func readFooter(d directory, path string, salt uint64) (f *footer, fileSize int64, err error) {
+	err = d.useFile(path, func(file vfs.File) error {
+		info, err := file.Stat()
+		if err == nil {
+			fileSize = info.Size()
+			f, err = decodeFooter(file, fileSize, salt)
+		}
+		return err
+	})
+	return f, fileSize, err
+}
+
+func decodeFooter(file io.ReaderAt, fileSize int64, salt uint64) (*footer, error) {
+	errInvalid := fmt.Errorf("invalid footer in file of %d bytes: %w", fileSize, disk.ErrCorrupt)
+	if fileSize < footerTrailerSize || fileSize > math.MaxUint32 {
+		return nil, errInvalid
+	}
+	trailer, err := readRange(file, fileSize-footerTrailerSize, footerTrailerSize, nil)
+	if err != nil {
+		return nil, err
+	}
+	summarySize := int64(binary.LittleEndian.Uint32(trailer))
+	offset := fileSize - footerTrailerSize - summarySize
+	if offset < 0 {
+		return nil, errInvalid
+	}
+	summary, err := readRange(file, offset, summarySize, nil)
+	if err != nil {
+		return nil, err
+	}
+	if disk.UpdateChecksum(uint32(salt), summary) != binary.LittleEndian.Uint32(trailer[4:]) {
+		return nil, errInvalid
+	}
+	decoder := wire.NewDecoder(summary)
+	f := &footer{dataSize: int64(readUint32(&decoder))}
+	f.extents = make([]footerExtent, decoder.ReadCount())
+	for i := range f.extents {
+		f.extents[i] = footerExtent{
+			shard: readUint32(&decoder), firstIndex: decoder.ReadUvarint(), previousSequence: decoder.ReadUvarint(),
+			table: span{size: readUint32(&decoder), checksum: readChecksum(&decoder)},
+		}
+		offset -= int64(f.extents[i].table.size)
+	}
+	f.checkpoint = decoder.ReadRaw(decoder.Len())
+	if decoder.Err() != nil || offset < f.dataSize {
+		return nil, errInvalid
+	}
+	f.setTableOffsets(offset)
+	return f, nil
+}
+
+// appendLocations encodes each location as its distance from the previous one,
+// in entries and in bytes, its size and its checksum.
+func appendLocations(buffer []byte, locations []location) []byte {
+	previous := location{firstIndex: locations[0].firstIndex}
+	for _, l := range locations {
+		buffer = appendUvarints(buffer, l.firstIndex-previous.firstIndex, uint64(int64(l.offset)-previous.getEnd()), uint64(l.size))
+		buffer = binary.LittleEndian.AppendUint32(buffer, l.checksum)
+		previous = l
+	}
+	return buffer
+}
+
+func readLocations(file io.ReaderAt, table span, firstIndex uint64) ([]location, error) {
+	data, err := readRange(file, int64(table.offset), int64(table.size), nil)
+	if err == nil {
+		data, err = table.slice(data, int64(table.offset))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeLocations(data, firstIndex, table.offset)
+}
+
+// decodeLocations decodes a table whose records all end at or before dataSize.
+// The result is not empty, and ascends in both index and offset.
+func decodeLocations(table []byte, firstIndex uint64, dataSize uint32) ([]location, error) {
+	const minEncodedSize = 7
+	locations := make([]location, 0, len(table)/minEncodedSize)
+	previous := location{firstIndex: firstIndex}
+	for decoder := wire.NewDecoder(table); decoder.Len() > 0 || len(locations) == 0; {
+		entryCount := readUint32(&decoder)
+		offset := previous.getEnd() + int64(readUint32(&decoder))
+		l := location{span{uint32(offset), readUint32(&decoder), readChecksum(&decoder)}, previous.firstIndex + uint64(entryCount)}
+		if decoder.Err() != nil || offset+int64(l.size) > int64(dataSize) || (entryCount == 0) != (len(locations) == 0) {
+			return nil, fmt.Errorf("invalid location %d: %w", len(locations), disk.ErrCorrupt)
+		}
+		locations, previous = append(locations, l), l
+	}
+	return locations, nil
+}

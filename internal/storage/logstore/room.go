@@ -1,0 +1,50 @@
+package logstore
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Flushes and moves normally keep a reserve of the replay budget free. When they
+// cannot, the caller must stop appending: after a quarter of the reserve it starts no
+// writes, and after half it refuses those in flight. The rest is for what it cannot refuse.
+
+// getReserve returns the part of the replay budget that is kept for the appends during a move.
+func (s *Store) getReserve() int64 { return s.options.SegmentSize / 2 }
+
+// GetRoom returns the bytes that the caller may append after unsubmittedBytes, and
+// whether it should start no further writes. It does not lock.
+func (s *Store) GetRoom(unsubmittedBytes int64) (room int64, isLow bool) {
+	reserve := s.getReserve()
+	room = s.headroom.Load() - s.GetPendingBytes() - unsubmittedBytes - reserve/2
+	return room, room < reserve/4
+}
+
+// getHeadroom returns the unused replay budget. It requires s.mutex.
+func (s *Store) getHeadroom(pinned *segment) int64 {
+	return s.options.ReplayBudget - s.index.getMovedSize() - s.index.getAge(pinned)
+}
+
+// updateHeadroom reports whether the reserve is in use. It requires s.mutex.
+//
+// Entries that are not committed leave the log only through further appends. So
+// if neither a flush nor a move can free anything, the reserve is granted again.
+func (s *Store) updateHeadroom() (usesReserve bool) {
+	active := s.index.getActiveSegment()
+	pinned := cmp.Or(s.index.findPinnedSegment(), active)
+	headroom := s.getHeadroom(pinned)
+	if usesReserve = headroom < s.getReserve(); usesReserve {
+		canMove := s.isTruncationEnabled && pinned.sequence+1 < active.sequence
+		isFlushable := func(target *segment) bool { return s.index.countFlushableShards(target) > 0 }
+		if !canMove && !isFlushable(pinned) && !slices.ContainsFunc(s.index.movedSegments, isFlushable) {
+			headroom = s.getReserve()
+		}
+	}
+	s.headroom.Store(headroom)
+	return usesReserve
+}
+
+// takeHeadroom follows a frame. It searches the shards only near the limit. It requires s.mutex.
+func (s *Store) takeHeadroom(size int64) (usesReserve bool) {
+	return s.headroom.Add(-size) < s.getReserve() && s.updateHeadroom()
+}

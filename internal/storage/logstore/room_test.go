@@ -1,0 +1,72 @@
+package logstore
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// appendWhileRoomLasts appends to shards 1 to shardCount in turn, and reports whether the room ended.
+func (h *harness) appendWhileRoomLasts(shardCount uint32, isCommitted bool) bool {
+	for step := range uint32(testRetention >> 10) {
+		if room, _ := h.store.GetRoom(0); room <= 0 {
+			return true
+		}
+		for id := uint32(1); id <= shardCount; id++ {
+			h.append(id, 0, 3000/int(shardCount))
+			shard := h.getState().shards[id]
+			if shard.state.Commit = 0; isCommitted {
+				shard.state.Commit = uint64(step + 1)
+			}
+			h.batch.Append(id, shard.state, nil)
+			h.updateModel(h.ticket+1, func(shards map[uint32]modelShard) { shards[id] = shard })
+		}
+		h.commit()
+		synctest.Wait()
+	}
+	return false
+}
+
+func TestGetRoom_EndsWithinReplayBudgetAndReturnsWithAFlush(t *testing.T) {
+	// The entries of two shards are moved aside, unless the disk is full.
+	for _, isDiskFull := range []bool{false, true} {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.writeSegments(0, 2*testRetention/testSegmentSize)
+			if isDiskFull {
+				h.fillDisk()
+			}
+			require.True(t, h.appendWhileRoomLasts(2, true))
+			require.InDelta(t, testReplayBudget-testSegmentSize, h.store.GetStats().ReplayBytes, testSegmentSize)
+			require.ElementsMatch(t, []uint32{1, 2}, h.store.GetFlushCandidates())
+			h.flush(1, 0)
+			h.flush(2, 0)
+			synctest.Wait()
+			_, isLow := h.store.GetRoom(0)
+			require.False(t, isLow)
+		})
+	}
+}
+
+func TestGetRoom_NeverEndsForUncommittedEntries(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		require.False(t, h.appendWhileRoomLasts(2, false))
+	})
+}
+
+func TestStore_StaysWithinBudgetsWhileNodeStatesFollowAFlushLag(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		require.True(t, h.appendWhileRoomLasts(minLaggingShardCount+1, true))
+		require.Zero(t, h.store.GetStats().MovedBytes)
+		for step := range 2 * testRetention >> 12 {
+			h.store.SetNodeState([]byte("state"))
+			time.Sleep(time.Second)
+			require.LessOrEqual(t, h.store.GetStats().ReplayBytes, int64(testReplayBudget), "step %d", step)
+			require.LessOrEqual(t, h.store.GetStats().SizeBytes, int64(testRetention), "step %d", step)
+		}
+		h.restart(simdisk.PowerLoss)
+	})
+}

@@ -1,0 +1,212 @@
+package logstore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/wakeup"
+)
+
+const (
+	// Retention gives way to keep 1/freeSpaceDivisor of the disk free, up to
+	// maxFreeSpace: with no room for the engine's flushes, the log would fill up.
+	freeSpaceDivisor = 10
+	maxFreeSpace     = 2 << 30
+)
+
+// canDrop reports whether a segment is free to go once its entries are. The
+// newest sealed segment stays, because recovery starts from its checkpoint.
+func (m *maintainer) canDrop(target *segment) bool {
+	return m.store.isTruncationEnabled && !m.store.isReplaying && target.sequence < m.control.sealedSequence
+}
+
+// getMinLogOffset returns the logOffset below which segments exceed the retention
+// budget. That also has to cover the active and spare segments and the moved files, the next one included.
+func (s *Store) getMinLogOffset() int64 {
+	budget := s.options.RetentionBudget - (1+spareSegmentCount)*s.options.SegmentSize - s.index.getMovedSize()
+	if s.findSegmentToMove() != nil {
+		budget -= s.options.SegmentSize
+	}
+	return s.index.getActiveSegment().logOffset - max(budget, s.getMaxUnflushedAge())
+}
+
+// getMaxUnflushedAge returns the age at which unflushed entries are moved aside.
+// A replay reads the moved files too, so they take from the budget, as does the reserve.
+func (s *Store) getMaxUnflushedAge() int64 {
+	return max(s.options.ReplayBudget-s.getReserve()-s.index.getMovedSize(), 0)
+}
+
+// SetCurrent tells whether every replica of a shard keeps up with its leader. The log
+// grows beyond the replay budget only for a shard that is not current, which is the state after Open.
+func (s *Store) SetCurrent(shard uint32, isCurrent bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.currentShards[shard] = isCurrent
+}
+
+// isReusable reports whether a flushed segment should become a spare instead of a new file. That saves
+// the zero fill, whose new blocks also slow every sync on some disks. See journal/log-bytes.md.
+func (m *maintainer) isReusable(oldest *segment) bool {
+	s := m.store
+	if m.lastPreparedSequence+uint64(len(m.dropped)) >= m.lastSpareSequence || oldest.logOffset >= s.index.getActiveSegment().logOffset-s.getMaxUnflushedAge() {
+		return false
+	}
+	for id, shard := range s.index.shards {
+		if _, found := shard.findExtentIn(oldest); found && !s.currentShards[id] {
+			return false
+		}
+	}
+	return true
+}
+
+// dropSegments removes the flushed segments beyond the retention budget from the
+// index and the control, and more of them for reuse or while the disk is short of space.
+func (m *maintainer) dropSegments() error {
+	s := m.store
+	usage, err := s.directory.fs.GetDiskUsage(s.directory.path)
+	if err != nil {
+		return fmt.Errorf("get disk usage of %s: %w", s.directory.path, err)
+	}
+	freeSpace := min(usage.TotalBytes/freeSpaceDivisor, maxFreeSpace)
+	shortfall := int64(freeSpace - min(freeSpace, usage.AvailBytes))
+	if m.isOutOfSpace || s.queue.getWriterSpaceError() != nil {
+		shortfall = max(shortfall, 1)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned, minLogOffset := s.index.findPinnedSegment(), s.getMinLogOffset()
+	m.lastSpareSequence = s.index.getActiveSegment().sequence + spareSegmentCount
+	for oldest := s.index.segments[0]; oldest != pinned && m.canDrop(oldest); oldest = s.index.segments[0] {
+		if shortfall <= 0 && oldest.logOffset >= minLogOffset && !m.isReusable(oldest) {
+			break
+		}
+		for _, shard := range s.index.shards {
+			if i, found := shard.findExtentIn(oldest); found && !shard.extents[i].isMoved() {
+				shard.truncateThrough(i)
+			}
+		}
+		oldest.isDropped, s.index.segments = true, s.index.segments[1:]
+		s.counters.TruncatedSegmentCount++
+		m.control.firstSequence, m.isControlDirty = oldest.sequence+1, true
+		m.dropped, shortfall = append(m.dropped, oldest), shortfall-oldest.size
+	}
+	for _, moved := range slices.Clone(s.index.movedSegments) {
+		if !s.isReplaying && !slices.ContainsFunc(moved.movedShards, func(id uint32) bool { return s.index.hasUnflushedEntries(id, moved) }) {
+			m.releaseMovedFile(moved)
+			m.obsoletePaths = append(m.obsoletePaths, s.directory.getPath(moved.sequence, movedSuffix))
+		}
+	}
+	s.updateHeadroom()
+	return nil
+}
+
+func (x *logIndex) hasUnflushedEntries(id uint32, target *segment) bool {
+	shard, i := x.findExtent(id, target)
+	return shard != nil && shard.getLastIndex(i) > shard.flushedIndex
+}
+
+// releaseMovedFile removes a moved file from the index. Its entries are read
+// from the segment again or, if that was dropped, are truncated.
+func (m *maintainer) releaseMovedFile(moved *segment) {
+	x := &m.store.index
+	for _, id := range moved.movedShards {
+		if shard, i := x.findExtent(id, moved); shard != nil && moved.isDropped {
+			shard.truncateThrough(i)
+		} else if shard != nil {
+			shard.extents[i].movedTable = span{}
+		}
+	}
+	moved.movedShards, moved.movedSize = nil, 0
+	x.movedSegments = slices.DeleteFunc(x.movedSegments, func(other *segment) bool { return other == moved })
+	m.isControlDirty = m.isControlDirty || moved.isDropped
+}
+
+// moveEntries copies the unflushed extents of the oldest pinned segment to its
+// moved file, if that segment would pass the replay budget before the next
+// rollover. The file is never copied again. One segment is moved per pass, so
+// that a backlog does not delay the spares.
+func (m *maintainer) moveEntries() error {
+	s := m.store
+	pinned, f, sources := m.planMove()
+	if pinned == nil {
+		return nil
+	}
+	var data []byte
+	for i, source := range sources {
+		e := &f.extents[i]
+		err := s.directory.readBodies(source, source.firstIndex, source.lastIndex, maxSegmentSize+maxRecordSize, func(l location, _ uint64, body []byte) error {
+			l.offset = uint32(len(data))
+			data, e.locations = append(data, body...), append(e.locations, l)
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("move entries of shard %d: %w", e.shard, err)
+		}
+	}
+	f.dataSize = int64(len(data))
+	data = append(data, encodeFooter(f, pinned.salt)...)
+	f.setTableOffsets(f.dataSize)
+	if err := disk.ReplaceFile(s.directory.fs, s.directory.getPath(pinned.sequence, movedSuffix), data); err != nil {
+		return err
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, stored := range f.extents {
+		pinned.movedShards = append(pinned.movedShards, stored.shard)
+		if shard, i := s.index.findExtent(stored.shard, pinned); shard != nil {
+			shard.extents[i].movedTable = stored.table
+		}
+	}
+	pinned.movedSize, s.index.movedSegments = int64(len(data)), append(s.index.movedSegments, pinned)
+	s.counters.MovedBytes += uint64(len(data))
+	wakeup.Signal(m.wake)
+	return nil
+}
+
+// getNextAge returns the age of a segment at the next rollover.
+func (s *Store) getNextAge(target *segment) int64 {
+	return s.index.getActiveSegment().logOffset + s.options.SegmentSize - target.logOffset
+}
+
+// findSegmentToMove returns nil if no move is due. During a flush lag a move frees only
+// the frames without entries, which nothing throttles, so it waits until those have nearly exhausted the reserve.
+func (s *Store) findSegmentToMove() *segment {
+	s.updateFlushLag()
+	pinned, active := s.index.findPinnedSegment(), s.index.getActiveSegment()
+	if pinned == nil || s.getNextAge(pinned) <= s.getMaxUnflushedAge() {
+		return nil
+	}
+	growsWithoutEntries := alignToBlock(active.entrySize) < active.dataSize
+	if s.GetFlushLag() != FlushLagNone && (s.getHeadroom(pinned) >= s.getReserve()/4 || !growsWithoutEntries) {
+		return nil
+	}
+	return pinned
+}
+
+// planMove returns the segment to move from, or nil, and its unflushed extents.
+func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSource) {
+	s := m.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// After a rollover, dropSegments has to make room first.
+	if pinned = s.findSegmentToMove(); pinned == nil || !m.canDrop(pinned) || m.lastSpareSequence != s.index.getActiveSegment().sequence+spareSegmentCount {
+		return nil, nil, nil
+	}
+	// A moved file lacks a shard only if its flushed index is lower than before a restart.
+	m.releaseMovedFile(pinned)
+	path := s.directory.getPath(pinned.sequence, movedSuffix)
+	m.obsoletePaths = slices.DeleteFunc(m.obsoletePaths, func(other string) bool { return other == path })
+	f = &footer{}
+	for _, id := range slices.Sorted(maps.Keys(s.index.shards)) {
+		if s.index.hasUnflushedEntries(id, pinned) {
+			shard, i := s.index.findExtent(id, pinned)
+			f.extents = append(f.extents, footerExtent{shard: id, firstIndex: shard.extents[i].firstIndex, previousSequence: shard.getPreviousSequence(i)})
+			sources = append(sources, shard.getSource(i))
+		}
+	}
+	return pinned, f, sources
+}

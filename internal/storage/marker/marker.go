@@ -1,0 +1,67 @@
+// Package marker keeps evidence that a data directory has not been rolled back,
+// in memory that survives a restart of the process but not of the machine.
+package marker
+
+import (
+	"sync/atomic"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+)
+
+// Marker is the log's latest durable position, and the shards for which a log
+// with that position holds all that the node has ever acknowledged or voted for.
+// The zero value is no evidence. It has no pointers, so it can be mapped, and a
+// process may end between any two of its stores.
+type Marker struct {
+	bootNumber, bootID, offset atomic.Uint64
+	currentShards              [keyspace.MaxShardCount/64 + 1]atomic.Uint64
+}
+
+// StartBoot moves the marker to a log that has just been opened. It keeps the
+// current shards only if the log's previous boot reached the marker's position.
+func (m *Marker) StartBoot(log *logstore.Store) {
+	previous := logstore.Position{BootNumber: m.bootNumber.Load(), BootID: m.bootID.Load(), Offset: m.offset.Load()}
+	position := log.GetPosition()
+	if previous.BootNumber+1 != position.BootNumber || !log.ContainsPosition(previous) {
+		m.fillShards(0)
+	}
+	m.offset.Store(position.Offset)
+	m.bootID.Store(position.BootID)
+	m.bootNumber.Store(position.BootNumber)
+}
+
+// StartNewLog moves the marker to a new log, which has acknowledged nothing.
+func (m *Marker) StartNewLog(log *logstore.Store) {
+	m.StartBoot(log)
+	m.fillShards(^uint64(0))
+}
+
+func (m *Marker) fillShards(word uint64) {
+	for index := range m.currentShards {
+		m.currentShards[index].Store(word)
+	}
+}
+
+// SetOffset must follow each sync, and precede every message that depends on it.
+func (m *Marker) SetOffset(offset uint64) { m.offset.Store(offset) }
+
+// SetCurrent records that the durable log lacks nothing of a shard.
+func (m *Marker) SetCurrent(shard uint32) { m.currentShards[shard/64].Or(1 << (shard % 64)) }
+
+// IsCurrent reports whether the log lacks nothing of a shard.
+func (m *Marker) IsCurrent(shard uint32) bool {
+	return m.currentShards[shard/64].Load()&(1<<(shard%64)) != 0
+}
+
+// Clone returns a copy in the process's own memory.
+func (m *Marker) Clone() *Marker {
+	clone := new(Marker)
+	clone.bootNumber.Store(m.bootNumber.Load())
+	clone.bootID.Store(m.bootID.Load())
+	clone.offset.Store(m.offset.Load())
+	for index := range m.currentShards {
+		clone.currentShards[index].Store(m.currentShards[index].Load())
+	}
+	return clone
+}

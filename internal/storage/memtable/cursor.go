@@ -1,0 +1,108 @@
+package memtable
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// Cursor reads entries in ascending key order.
+type Cursor struct {
+	chunks     arena
+	references []uint32
+}
+
+// sortItem caches 8 bytes of a key, so that comparisons do not read the entry.
+type sortItem struct {
+	digit     uint64
+	reference uint32
+	keySize   uint32
+}
+
+// NewCursor sorts the keys in [lower, upper) and returns a cursor at the lowest.
+// The table must not change while the cursor is in use.
+func (t *Table) NewCursor(lower, upper []byte) *Cursor {
+	return new(t.chunks.newCursor(t.chunks.sortReferences(listReferences(t.slots, t.count)), lower, upper))
+}
+
+func (a arena) newCursor(sorted []uint32, lower, upper []byte) Cursor {
+	sorted = sorted[a.searchKey(sorted, lower):]
+	return Cursor{a, sorted[:a.searchKey(sorted, upper)]}
+}
+
+func listReferences(slots []uint64, count int) []uint32 {
+	references := make([]uint32, 0, count)
+	for _, slot := range slots {
+		if slot != 0 {
+			references = append(references, uint32(slot))
+		}
+	}
+	return references
+}
+
+// sortReferences sorts references to distinct keys in place, and returns them.
+func (a arena) sortReferences(references []uint32) []uint32 {
+	items := make([]sortItem, len(references))
+	for i, reference := range references {
+		key := getKey(a.getEntry(reference))
+		items[i] = sortItem{getDigit(key, 0), reference, uint32(len(key))}
+	}
+	a.sortItems(items, 0)
+	for i, item := range items {
+		references[i] = item.reference
+	}
+	return references
+}
+
+// GetCount returns the number of remaining keys, including the current one.
+func (c *Cursor) GetCount() int { return len(c.references) }
+
+// GetEntry returns the current key and value. GetCount must be positive.
+func (c *Cursor) GetEntry() (key, value []byte) {
+	entry := c.chunks.getEntry(c.references[0])
+	return getKey(entry), getValue(entry)
+}
+
+// Advance moves to the next key. GetCount must be positive.
+func (c *Cursor) Advance() { c.references = c.references[1:] }
+
+// sortItems sorts items whose keys are equal before offset and whose digits
+// hold the 8 bytes at offset. Items with equal digits are sorted on the next 8.
+func (a arena) sortItems(items []sortItem, offset int) {
+	slices.SortFunc(items, func(x, y sortItem) int {
+		if x.digit < y.digit {
+			return -1
+		}
+		if x.digit > y.digit {
+			return 1
+		}
+		// A key that ends inside the digit precedes its zero-extended forms.
+		return cmp.Compare(min(int(x.keySize), offset+9), min(int(y.keySize), offset+9))
+	})
+	offset += 8
+	for start := 0; start < len(items); {
+		end := start + 1
+		if int(items[start].keySize) > offset {
+			for end < len(items) && items[end].digit == items[start].digit {
+				end++
+			}
+		}
+		if group := items[start:end]; len(group) > 1 {
+			for i := range group {
+				group[i].digit = getDigit(getKey(a.getEntry(group[i].reference)), offset)
+			}
+			a.sortItems(group, offset)
+		}
+		start = end
+	}
+}
+
+// getDigit returns the 8 bytes of key at offset, padded with zeros.
+func getDigit(key []byte, offset int) uint64 {
+	if len(key) >= offset+8 {
+		return binary.BigEndian.Uint64(key[offset:])
+	}
+	var digit [8]byte
+	copy(digit[:], key[offset:])
+	return binary.BigEndian.Uint64(digit[:])
+}

@@ -1,0 +1,122 @@
+// Package clustertest runs administrative commands and a checked load against
+// clusters of real processes.
+package clustertest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+)
+
+const convergenceTimeout = 2 * time.Minute
+
+// Cluster is a development cluster with its test.
+type Cluster struct {
+	*devcluster.Cluster
+	// Endpoints are passed to commands and clients.
+	Endpoints []string
+	// CommandBinary runs the commands instead of the nodes' binary, unless it is empty.
+	CommandBinary string
+	t             *testing.T
+}
+
+// Start starts a cluster of small nodes.
+func Start(t *testing.T, options devcluster.Options) *Cluster {
+	t.Helper()
+	started := devtest.StartCluster(t, options)
+	return &Cluster{Cluster: started, Endpoints: started.GetEndpoints(), t: t}
+}
+
+// StartEmptyNodes starts nodes that belong to no cluster. The result has only
+// them as its endpoints.
+func (c *Cluster) StartEmptyNodes(count int) *Cluster {
+	c.t.Helper()
+	empty := &Cluster{Cluster: c.Cluster, t: c.t}
+	for range count {
+		node, err := c.AddNode(c.t.Context())
+		require.NoError(c.t, err)
+		empty.Endpoints = append(empty.Endpoints, node.ClientAddress)
+	}
+	return empty
+}
+
+// RunCommand runs onelog and returns its standard output and standard error.
+func (c *Cluster) RunCommand(arguments ...string) (output, diagnostics string, err error) {
+	var stdout, stderr bytes.Buffer
+	command := exec.CommandContext(c.t.Context(), cmp.Or(c.CommandBinary, c.GetNodes()[0].Command[0]), arguments...)
+	command.Env = append(os.Environ(), "ONELOG_ENDPOINTS="+strings.Join(c.Endpoints, ","))
+	command.Stdout, command.Stderr = &stdout, &stderr
+	err = command.Run()
+	return stdout.String(), stderr.String(), err
+}
+
+// RequireSuccess returns the standard output of a command that must succeed.
+func (c *Cluster) RequireSuccess(arguments ...string) string {
+	c.t.Helper()
+	output, diagnostics, err := c.RunCommand(arguments...)
+	require.NoError(c.t, err, "onelog %v:\n%s%s", arguments, output, diagnostics)
+	return output
+}
+
+// RequireFailure returns the standard output of a command that must fail with message.
+func (c *Cluster) RequireFailure(message string, arguments ...string) string {
+	c.t.Helper()
+	output, diagnostics, err := c.RunCommand(arguments...)
+	require.Error(c.t, err, "onelog %v:\n%s%s", arguments, output, diagnostics)
+	require.Contains(c.t, diagnostics, message)
+	return output
+}
+
+// DecodeJSON decodes the output of a command.
+func DecodeJSON[T any](t *testing.T, output string) (value T) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(output), &value), output)
+	return value
+}
+
+// WaitUntil polls the cluster's status until condition holds, and returns that status.
+func (c *Cluster) WaitUntil(description string, condition func(*cluster.Status) bool) (status *cluster.Status) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		require.NoError(t, c.CheckProcesses())
+		polled, err := cluster.CollectStatus(c.t.Context(), c.GetDialer().Dial, c.Endpoints)
+		require.NoError(t, err)
+		require.True(t, condition(polled), "%+v", polled)
+		status = polled
+	}, convergenceTimeout, 50*time.Millisecond, "wait until %s", description)
+	return status
+}
+
+// WaitHealthy waits until every shard has exactly its placed replicas.
+func (c *Cluster) WaitHealthy() *cluster.Status {
+	c.t.Helper()
+	return c.WaitUntil("the cluster is healthy", func(status *cluster.Status) bool { return status.Healthy })
+}
+
+// GetDataDirectory returns a node's data directory.
+func (c *Cluster) GetDataDirectory(nodeID uint32) string { return c.GetNodes()[nodeID-1].DataDirectory }
+
+// WipeNode kills a node and deletes its data. It does not restart the node.
+func (c *Cluster) WipeNode(nodeID uint32) {
+	c.t.Helper()
+	require.NoError(c.t, c.Kill(nodeID))
+	require.NoError(c.t, os.RemoveAll(c.GetDataDirectory(nodeID)))
+}
+
+// FormatIDs returns node IDs as command arguments.
+func FormatIDs(nodeIDs ...uint32) []string {
+	return strings.Fields(strings.Trim(fmt.Sprint(nodeIDs), "[]"))
+}

@@ -1,0 +1,141 @@
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/request"
+)
+
+const (
+	counterCount = 64
+	writerCount  = 4
+)
+
+// Load increments counters in the background, each from one goroutine, and
+// checks every reply. Any client error fails the test, unless the machine's own disk has caused it.
+type Load struct {
+	cluster *Cluster
+	client  *client.Client
+	group   errgroup.Group
+	stopped atomic.Bool
+	counts  [counterCount]atomic.Int64
+}
+
+// NewClient returns a client that is closed with the test.
+func (c *Cluster) NewClient() *client.Client {
+	c.t.Helper()
+	connected, err := client.New(c.t.Context(), client.Config{Endpoints: c.Endpoints})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = connected.Close() })
+	return connected
+}
+
+func getCounterKey(index int) string { return fmt.Sprint("counter/", index) }
+
+// StartLoad returns once every counter has been incremented.
+func (c *Cluster) StartLoad() *Load {
+	c.t.Helper()
+	load := &Load{cluster: c, client: c.NewClient()}
+	for writer := range writerCount {
+		load.group.Go(func() error {
+			err := load.runWriter(c.t.Context(), writer)
+			load.stopped.Store(true)
+			return err
+		})
+	}
+	load.WaitForProgress()
+	return load
+}
+
+func (l *Load) runWriter(ctx context.Context, writer int) error {
+	for index := writer; !l.stopped.Load(); index = (index + writerCount) % counterCount {
+		record, err := l.client.Increment(ctx, getCounterKey(index), 1)
+		for deadline := time.Now().Add(convergenceTimeout); l.isDueToSharedDisk(err) && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Millisecond)
+			record, err = l.client.Increment(ctx, getCounterKey(index), 1)
+		}
+		if err != nil {
+			return fmt.Errorf("increment counter %d: %w", index, err)
+		}
+		if expected := l.counts[index].Add(1); record.Counter != expected {
+			return fmt.Errorf("counter %d is %d, expected %d", index, record.Counter, expected)
+		}
+		if err := clock.Sleep(ctx, 2*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isDueToSharedDisk reports whether err is the correct answer to a stall of the disk that all nodes share
+// with other tests. No test injects a stall into a majority of the replicas under a Load.
+func (l *Load) isDueToSharedDisk(err error) bool {
+	refusal, isRefusal := errors.AsType[*client.Error](err)
+	if !isRefusal || refusal.Reason != request.ReasonThrottled || !errors.Is(err, client.ErrNotApplied) {
+		return false
+	}
+	nodes, stalledCount := l.cluster.GetNodes(), 0
+	for _, node := range nodes {
+		if strings.Contains(node.ReadLogTail(1<<20), "the log is stalled") {
+			stalledCount++
+		}
+	}
+	return stalledCount > l.cluster.GetShape().ReplicaCount/2
+}
+
+// GetCounts returns the acknowledged increments of each counter.
+func (l *Load) GetCounts() []int64 {
+	counts := make([]int64, counterCount)
+	for index := range counts {
+		counts[index] = l.counts[index].Load()
+	}
+	return counts
+}
+
+// WaitForProgress waits for a new increment of every counter.
+func (l *Load) WaitForProgress() {
+	t := l.cluster.t
+	t.Helper()
+	for index, count := range l.GetCounts() {
+		for l.counts[index].Load() <= count+1 {
+			if l.stopped.Load() {
+				require.FailNow(t, "the load has stopped", "%v", l.group.Wait())
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+}
+
+// Stop ends the load, and checks the final counters and the equality of all replicas.
+func (l *Load) Stop() {
+	l.cluster.t.Helper()
+	l.WaitForProgress()
+	l.stopped.Store(true)
+	require.NoError(l.cluster.t, l.group.Wait())
+	require.Equal(l.cluster.t, l.GetCounts(), l.cluster.ReadCounts())
+	l.cluster.RequireSuccess("verify")
+}
+
+// ReadCounts returns the stored value of each counter of a Load.
+func (c *Cluster) ReadCounts() []int64 {
+	c.t.Helper()
+	reader, counts := c.NewClient(), make([]int64, counterCount)
+	for index := range counts {
+		record, err := reader.Get(c.t.Context(), getCounterKey(index))
+		require.NoError(c.t, err)
+		counts[index], err = strconv.ParseInt(string(record.Value), 10, 64)
+		require.NoError(c.t, err)
+	}
+	return counts
+}

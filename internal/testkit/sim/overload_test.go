@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+)
+
+// throttleShard holds the flushes of testedShard on every node, and writes until the shard refuses.
+func (s *simulation) throttleShard() {
+	s.stopWorkload()
+	for _, machine := range s.nodes {
+		machine.heldShard.Store(int64(testedShard))
+	}
+	writeCount := 0
+	s.waitUntil(recoveryTimeout, "throttling", func() error {
+		writeCount++
+		response := s.sendThroughClient(newPut(s.getKey(testedShard, fmt.Sprint("filler", writeCount)), strings.Repeat(".", 16<<10)), time.Minute)
+		if response.Error.GetReason() != request.ReasonThrottled {
+			return fmt.Errorf("last response: %v", response)
+		}
+		return nil
+	})
+}
+
+func TestThrottledMinority_DelaysNoWrite(t *testing.T) {
+	options := newOptions()
+	options.memtableBudget = 1 << 20
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		s.stopWorkload()
+		stopProbes := s.startProbes(testedShard)
+		for _, target := range followers[:2] {
+			target.heldShard.Store(int64(testedShard))
+			s.waitUntil(recoveryTimeout, "a throttled follower", func() error {
+				s.applyRequest(newPut(s.getKey(testedShard, "filler"), strings.Repeat(".", 2<<10)))
+				if replica := findReplica(target.requireStatus(), testedShard); !replica.Throttled {
+					return fmt.Errorf("%s has %v", target.host, replica)
+				}
+				return nil
+			})
+		}
+		time.Sleep(3 * time.Second)
+		s.requireLatency(stopProbes(), normalLatencyLimit)
+	})
+}
+
+// Backup and export both read their shards in this way.
+func TestStreamRecords_ReadsThrottledShard(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		key := s.getKey(testedShard, "key")
+		s.applyRequest(newPut(key, "acknowledged"))
+		s.throttleShard()
+		admin, err := cluster.Connect(s.ctx, s.adminDialer.Dial, s.getEndpoints())
+		require.NoError(s.t, err)
+		defer admin.Close()
+		values := map[string]string{}
+		require.NoError(s.t, backup.StreamRecords(s.ctx, admin, testedShard, func(uint64) error { return nil }, func(_ keyspace.Kind, key []byte, record keyspace.Record) error {
+			values[string(key)] = string(record.Value)
+			return nil
+		}))
+		require.Equal(s.t, "acknowledged", values[string(key)])
+		for _, machine := range s.nodes {
+			machine.heldShard.Store(noShard)
+		}
+	})
+}

@@ -1,0 +1,39 @@
+# Recovery from a lost majority
+
+## Which entries to keep
+
+**Problem.** Write 100 keys, wait 10 s, kill five nodes, start two, and recover: 18 keys were lost. The commit index is stored only with
+a later append, so each shard's last entries are unapplied after a restart, and `recover` copied the applied state.
+
+| Option | Result |
+|---|---|
+| Store the commit index eagerly | Rejected: a write per commit, and a follower still learns of a commit after the client |
+| Force a new membership on the survivor in place | Rejected: a second way to change a live replica, which must be atomic across log and tables |
+| Apply the unapplied entries to a temporary memtable, above the replica's own, and export that view | Chosen. The source does not change, so an interrupted run can be repeated |
+
+The source is chosen by last term and then last index, as in an election. Survivors on 1.0.0 are refused: they export only applied state.
+
+## Fencing
+
+**Problem.** Three "lost" nodes that restarted elected leaders among themselves, and answered linearizable reads with old values.
+
+| Option | Result |
+|---|---|
+| The controller pushes the topology | Not enough: it is up to 3 s late, needs a metadata majority, and skips removed nodes |
+| Survivors reject lost stores in the peer handshake | Not enough: a lost group of nodes whose shards came from a backup shares no shard, and so no connection, with a survivor |
+| Change the descriptor's store ID | Not enough: the evidence disappears with `node remove` |
+| The topology lists lost stores, and a starting node asks every node for a newer one | Chosen. It costs one status call per node and start, and one per new peer connection |
+
+The queries run beside the peer handshakes, with the same timeout. When the metadata group is lost too, the topology's version rises by
+65,536, so that no topology of the lost group is newer.
+
+**Measured** once each, on five real processes with 64 shards: the scenario above, after which the lost nodes restart and are read for 6 s.
+
+| Build | Keys lost, of 100 | Reads with an old value |
+|---|---|---|
+| 1.0.0 | 49 | 6 of 146 |
+| This change | 0 | 0 of 147 |
+| This change, with the markers deleted as by a reboot | 0 | 0 of 237 |
+
+**Still open.** Lost nodes that reach no survivor serve old data. Lost nodes that never restarted, share no shard with a survivor and
+were removed from the topology ask nobody until their next start or reconnection.

@@ -1,0 +1,92 @@
+# Why the p99 rises after the first minutes
+
+## Problem
+
+Five minutes at 250,000 writes/s had spikes of 100 to 500 ms about every 35 to 45 s. With the [record cache](record-cache.md), and the nodes' metrics sampled every 5 s,
+the spikes were in the log's sync and nowhere else:
+
+| 20 s of one run | Sync p99 / p99.9, ms | Commit p99, ms | Queue p99, ms | Device write wait, ms | Table writes, MB/s |
+|---|---|---|---|---|---|
+| Quiet | 5 / 10 | 12 | 0.8 | 0.4 | 173 |
+| Spike | 59 / 298 | 411 | 17 | 3.9 | 142 |
+| Spike | 77 / 126 | 194 | 4.6 | 1.7 | 180 |
+| Spike before any compaction or deletion | 25 / 97 | 262 | 3.4 | 1.5 | 73 |
+
+So neither the rate of table writes nor the discards explain them.
+
+## Experiments without OneLog
+
+A small program had 45 threads that each overwrote 16 KiB of a preallocated file every 3 ms, with direct I/O and `fdatasync`, as the logs do. It added other writes in phases.
+The figures are the p99 of those syncs, per 2 or 3 s, in three runs on the benchmark's virtual machine.
+
+| Other writes | p99, ms |
+|---|---|
+| None, for 80 s | 1 to 2 |
+| None, just after 23 GB of new files | 6 to 7 for 14 s, and then 1 for 80 s |
+| 200 MB/s that overwrite a file, with direct I/O, for 75 s | 1.7 to 2.2 |
+| The same through the page cache | 4.2 to 5.3 while that cache grew, and then 1.7 to 2.1 |
+| 200 MB/s of new files of 1 MiB | 4 to 6, and 13 to 50 for 30 s |
+| The same, and old files are deleted | 2 to 4, and 15 to 33 for 10 s of every 40 |
+| Those files renamed and overwritten, just after the new ones | 1 to 3, with two periods of 15 to 40 |
+| 75 MB/s of new files of 232 KiB, 1.1 MiB and 8 MiB | 1.5 to 1.9, 3.2 to 6.7, and 3.3 to 13 |
+| 75 MB/s of new files of 232 KiB, with direct I/O or synced in groups of five | 1.5 to 4.4 in one phase each, and 5.7 to 8.9 in the other |
+
+**Writing new blocks slows every sync on this virtual disk, in episodes that continue after the writes have stopped.** Overwriting does not. The likely cause is the allocation
+in the host's sparse backing store, which a guest cannot observe. The floor only overwrites, so it never pays this. A store that keeps 250,000 writes per second has to grow.
+
+**Wrong guesses:** the discards, because the first spikes came with them. And a limit of dirty data on the host, which fitted the period at two write rates: overwriting
+23 GB then caused no spike.
+
+## Tried in OneLog, without a gain
+
+These variants alternated every 4 s within one run, so that they shared the host's noise. The figures are the medians of the seconds' p50 / p99, in ms, of 12 to 16 seconds each.
+The first run had 10 million accounts, and lost up to 5 cores to other tenants. The second had 1 million.
+
+| Variant | First run | Second run |
+|---|---|---|
+| Unchanged | 11.0 / 22 | 5.1 / 14 |
+| A: background threads with a time slice of 10 ms, so that others preempt them | 12.2 / 32 | |
+| Background threads under `SCHED_IDLE` | 11.2 / 44 | |
+| A, and all other threads with 4 ms, so that the kernel's workers preempt them | 8.1 / 25 | 4.9 / 14 |
+| A, and B: the leader's sync and both eager streams start together | 8.1 / 22 | |
+| A, and C: lazy followers every 12 ms | 8.0 / 21 | |
+| A, B and C | 9.4 / 23 | 4.6 / 14 |
+| A, and a loop that never yields | 8.7 / 22 | |
+
+The differences are within the noise, so none was kept.
+
+## The write rate, and not only new blocks
+
+Three runs of `c180fe5` had a p99 of 190, 230 and 254 ms, with 41,000, 16,000 and 531,000 errors. The floor beside 140 MB/s of new files rose only from 6.8 to 16 ms, so most of that was OneLog's own
+amplification. The next plan was to reuse the files of deleted tables. Before building it, the small program got logs of 256 MiB each, as the nodes have, which write 240 MB/s together.
+
+| Logs | Other writes, 170 MB/s | Sync p99 / p99.9 in an episode, ms |
+|---|---|---|
+| 256 MiB | None | No episode in 80 s |
+| 4 MiB | Overwrites, or new files | No episode in 80 s each |
+| 256 MiB | New files | 11 / 18 to 29 / 59, every 36 s |
+| 256 MiB | Overwrites | 9 / 26 to 14 / 30, every 36 to 40 s |
+
+**So the conclusion above was half wrong, and reusing files would gain little.** A flush of this device takes 0.14 ms on average, so the host probably keeps the writes in its page cache, writes them back after
+30 s, and meanwhile throttles the guest. New blocks make that worse. A diagnostic run with the tables in memory had one episode, 30 s after the zero fill of the logs, and then none for 150 s.
+
+A throttled disk serves all writes in one queue, so the log waited behind the tables. Each row below is one run of about five minutes on a new cluster, with 5 s of warm-up, and adds to the row above.
+
+| Change | p50 / p99 / p99.9, ms | Errors | Changes of leader |
+|---|---|---|---|
+| `c180fe5` | 5.6-7.5 / 190-254 / 463-1,516 | 16,000-531,000 | Up to 337 |
+| The [limiter](overload-delay.md#a-slow-disk-is-no-overload) and the [leaders](slow-nodes.md) ignore a shared stall, and the zero fill is paced | 4.9 / 104 / 205 | 0 | 0 |
+| Compactions, rewrites and flushes wait while the disk is congested. Other tenants took 5 to 9 cores in the first 80 s | 6.7 / 40 / 65 | 0 | 0 |
+| `dev` has the production replay budget of 512 MiB, instead of 192 | 4.7 / 79 / 143 | 0 | 0 |
+| The zero fill is skipped while the disk is congested | 4.7 / 30 / 61 | 0 | 0 |
+
+The larger replay budget first made things worse, because the logs then grow for 85 s, and with their zero fill the nodes write 530 MB/s. After that the last run had no episode. In a separate pair of runs of 420 s on one
+copyset, it cut a node's flushes from 735 to 635 MB, and its compactions from 516 MB to none. **That also means that five minutes no longer include compaction**, which starts after twelve flushes of about a minute each.
+
+The one remaining episode lasts from 25 to 65 s, although the nodes then write only 290 to 360 MB/s. It follows the first writes to the 23 GB of new logs.
+
+| Rejected on paper | Why |
+|---|---|
+| No zero fill at all | A sync into reserved blocks writes [three times the bytes](log-write-path.md#file-preparation), and a log also grows while a replica is down |
+| Filling the whole log when a node is created | 23 GB before a dev cluster starts |
+| A low I/O priority for tables | Only some of the kernel's schedulers know priorities, and NVMe devices usually have none |

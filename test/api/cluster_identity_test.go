@@ -1,0 +1,76 @@
+package api_test
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/rpc"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// createCluster starts s as a cluster of one node, and returns its ID.
+func (s *serverProcess) createCluster(t *testing.T, name string) string {
+	var c commandLine
+	s.startProcess(t, c, s.getArguments("--cluster-name", name))
+	c.requireStatus(t, 0, "init", "--shards", "1", "--replicas", "1", s.clientAddress)
+	return getField(t, c.requireStatus(t, 0, "status", "--json", "--endpoints", s.clientAddress).stdout, "cluster_id")
+}
+
+func TestClient_UsesOnlyOneCluster(t *testing.T) {
+	first := newServerProcess(t)
+	firstID := first.createCluster(t, "first")
+	// The second node's ports are chosen while the first holds its own.
+	second := newServerProcess(t)
+	secondID := second.createCluster(t, "second")
+	c := commandLine{environment: []string{"ONELOG_ENDPOINTS=" + first.clientAddress + "," + second.clientAddress}}
+	increment := []string{"incr", "balance", "100", "--idempotency-key", "pay"}
+
+	for _, arguments := range [][]string{
+		increment, {"import", writeFile(t, `{"key": "balance", "value": "1"}`)}, {"status"}, {"export", "-"}, {"bench", "--keys", "1"}, {"chaos", "--endpoints", first.clientAddress + "," + second.clientAddress},
+	} {
+		require.Contains(t, c.requireStatus(t, 1, arguments...).stderr, "different clusters")
+	}
+	for range 4 {
+		require.Equal(t, "100\n", c.requireStatus(t, 0, append(increment, "--cluster-name", "first")...).stdout)
+		require.Equal(t, "100\n", c.requireStatus(t, 0, append(increment, "--cluster-id", firstID)...).stdout)
+	}
+	for _, arguments := range [][]string{increment, {"status"}} {
+		for _, variable := range []string{"ONELOG_CLUSTER_NAME=first", "ONELOG_CLUSTER_ID=" + firstID} {
+			wrong := commandLine{environment: []string{"ONELOG_ENDPOINTS=" + second.clientAddress, variable}}
+			require.Contains(t, wrong.requireStatus(t, 1, arguments...).stderr, `belongs to cluster "second" (ID `+secondID+`), expected`)
+		}
+	}
+	httpNode{http.DefaultClient, "http://" + first.httpAddress}.requireStatus(t, 200, "GET", "/v1/kv/balance", "", "OneLog-Cluster-ID", firstID)
+	httpNode{http.DefaultClient, "http://" + second.httpAddress}.requireStatus(t, 421, "PUT", "/v1/kv/balance", "1", "OneLog-Cluster-ID", firstID)
+	connection, err := rpc.Dialer{Network: network.TCP{}}.Dial(second.clientAddress)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = onelogv1.NewKVClient(connection).Put(metadata.AppendToOutgoingContext(t.Context(), "onelog-cluster-id", firstID), &onelogv1.PutRequest{Key: []byte("balance")})
+	require.ErrorContains(t, err, "belongs to cluster "+secondID)
+	c.requireStatus(t, 2, "get", "balance", "--endpoints", second.clientAddress)
+
+	// Another cluster of the same name takes over the address of a running client's node.
+	store := newClient(t, client.Config{Endpoints: []string{first.clientAddress}})
+	_, err = store.Get(t.Context(), "balance")
+	require.NoError(t, err)
+	require.NoError(t, first.stop())
+	first.dataDirectory = t.TempDir()
+	first.createCluster(t, "first")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = store.Increment(ctx, "balance", 100, client.WithIdempotencyKey("pay"))
+	require.ErrorIs(t, err, client.ErrNotApplied)
+	expectedID, err := strconv.ParseUint(firstID, 10, 64)
+	require.NoError(t, err)
+	_, err = client.New(t.Context(), client.Config{Endpoints: []string{first.clientAddress}, ClusterID: expectedID})
+	require.ErrorContains(t, err, "expected ID "+firstID)
+	c.requireStatus(t, 2, "get", "balance", "--endpoints", first.clientAddress)
+}

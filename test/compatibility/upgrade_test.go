@@ -1,0 +1,160 @@
+//go:build external
+
+package compatibility_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// releasedCommit is release 1.0.0.
+const releasedCommit = "9f1453e"
+
+func buildReleasedBinary(t *testing.T) string {
+	directory := t.TempDir()
+	build := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c",
+		`git -C ../.. archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o onelog ./cmd/onelog`, "build", releasedCommit, directory)
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "onelog")
+}
+
+// startBench repeats the binary's bench until stop. Two series of different
+// durations overlap, so the load has no gap.
+func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func()) {
+	var group errgroup.Group
+	var isStopped atomic.Bool
+	var runCount atomic.Int64
+	for _, duration := range []string{"3s", "5s"} {
+		group.Go(func() error {
+			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
+				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
+					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration)
+				if err := checkBenchRun(bench); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return func() {
+		isStopped.Store(true)
+		require.NoError(t, group.Wait())
+	}
+}
+
+func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
+	released, current := buildReleasedBinary(t), devtest.BuildBinary(t)
+	// Nodes and commands start through this link.
+	link := filepath.Join(t.TempDir(), "onelog")
+	selectBinary := func(binary string) {
+		require.NoError(t, os.RemoveAll(link))
+		require.NoError(t, os.Symlink(binary, link))
+	}
+	selectBinary(released)
+	c := clustertest.Start(t, devcluster.Options{Binary: link})
+	restartNode := func(nodeID uint32, binary string) *cluster.Status {
+		require.NoError(t, c.Terminate(nodeID))
+		selectBinary(binary)
+		require.NoError(t, c.Restart(nodeID))
+		return c.WaitHealthy()
+	}
+	writeContent(t, connectClient(t, c))
+	stopBench, load := startBench(t, released, c), c.StartLoad()
+	for _, step := range []struct {
+		nodeID uint32
+		binary string
+	}{{1, current}, {2, current}, {3, current}, {2, released}, {2, current}, {4, current}} {
+		require.EqualValues(t, 1, restartNode(step.nodeID, step.binary).FormatVersion)
+		load.WaitForProgress()
+		c.RequireSuccess("verify")
+	}
+	// Leaders of each release send snapshots to a node of the other one.
+	for nodeID, binary := range map[uint32]string{4: current, 5: released} {
+		c.WipeNode(nodeID)
+		selectBinary(binary)
+		require.NoError(t, c.Restart(nodeID))
+		devtest.WaitUntil(t, "the node is rebuilt", func() bool {
+			status, _ := c.GetNodeStatus(t.Context(), nodeID)
+			return status.GetReady() && status.Counters["snapshots_installed"] > 0
+		})
+		c.WaitHealthy()
+	}
+	selectBinary(current)
+	c.RequireSuccess("verify")
+	require.Contains(t, c.RequireSuccess("status"), "1 (2 once these nodes run this release: 5)")
+	require.NoError(t, c.Terminate(5))
+	oldDirectory := filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(c.GetDataDirectory(5))))
+	restartNode(5, current)
+	c.WaitUntil("the format version has risen", func(status *cluster.Status) bool { return status.FormatVersion == format.CurrentVersion })
+	stopBench()
+	stopBench = startBench(t, released, c) // Each series runs once more, wholly in version 2.
+	stopBench()
+	load.Stop()
+	requireContent(t, connectClient(t, c))
+
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	require.Contains(t, c.RequireSuccess("backup", backupDirectory), "format version 2")
+	selectBinary(released)
+	c.RequireFailure("unsupported format version", "backup", "--check", backupDirectory)
+
+	// The first release leaves a marked directory unchanged.
+	require.NoError(t, c.Terminate(5))
+	before := readDirectory(t, c.GetDataDirectory(5))
+	c.RequireFailure("topology: version 2, expected 1: unsupported format version", c.GetNodes()[4].Command[1:]...)
+	require.Equal(t, before, readDirectory(t, c.GetDataDirectory(5)))
+
+	// It cannot rejoin with a directory from before the upgrade.
+	c.WipeNode(5)
+	require.NoError(t, os.Rename(oldDirectory, c.GetDataDirectory(5)))
+	require.NoError(t, c.Restart(5))
+	devtest.WaitUntil(t, "the old directory is damaged", func() bool {
+		status, _ := c.GetNodeStatus(t.Context(), 5)
+		require.False(t, status.GetReady())
+		return status.GetState() == nodev1.NodeStatus_STATE_DAMAGED
+	})
+
+	// It cannot join with an empty directory either, nor receive the backup.
+	const refusal = "supports format version 1"
+	c.WipeNode(5)
+	require.NoError(t, c.Restart(5))
+	empty := c.StartEmptyNodes(1)
+	selectBinary(current)
+	require.Contains(t, c.RequireSuccess("status"), refusal)
+	c.RequireFailure(refusal, "node", "add", empty.Endpoints[0])
+	empty.RequireFailure(refusal, "restore", backupDirectory, "--replicas", "1")
+	restartNode(5, current)
+	c.RequireSuccess("verify")
+}
+
+func checkBenchRun(bench *exec.Cmd) error {
+	var diagnostics strings.Builder
+	bench.Stderr = &diagnostics
+	output, err := bench.Output()
+	var report struct {
+		ErrorCount *uint64 `json:"error_count"`
+	}
+	// The exit status covers wrong answers, and error_count the failed requests.
+	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > 0 {
+		return errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
+	}
+	return nil
+}

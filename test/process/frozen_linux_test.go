@@ -1,0 +1,78 @@
+//go:build external
+
+package process_test
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+)
+
+// freezeScript owns a new file system. It thaws and unmounts it when its input ends, so also if the test is killed.
+const freezeScript = `truncate -s 512M "$1.image" && mkfs.ext4 -q "$1.image" && mkdir "$1" && mount -o loop "$1.image" "$1" || exit
+trap 'umount --lazy "$1"' EXIT
+echo mounted
+read -r && fsfreeze --freeze "$1" || exit
+read -r
+fsfreeze --unfreeze "$1"
+read -r`
+
+func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
+	mountPoint := filepath.Join(t.TempDir(), "disk")
+	script := exec.Command("bash", "-c", freezeScript, "freeze", mountPoint)
+	script.Stderr = os.Stderr
+	input, err := script.StdinPipe()
+	require.NoError(t, err)
+	output, err := script.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, script.Start())
+	t.Cleanup(func() { _ = script.Wait() })
+	// A process that waits for the frozen file system cannot be killed, so this precedes the cluster's cleanup.
+	defer input.Close()
+	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
+		t.Skip("cannot mount a loop device, which needs root")
+	}
+	advanceScript := func() {
+		_, err := input.Write([]byte("\n"))
+		require.NoError(t, err)
+	}
+
+	c := clustertest.Start(t, devcluster.Options{})
+	node, directory := c.GetNodes()[0], filepath.Join(mountPoint, "data")
+	require.NoError(t, c.Terminate(node.ID))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.Symlink(directory, node.DataDirectory))
+	require.NoError(t, c.Restart(node.ID))
+	c.WaitHealthy()
+	load := c.StartLoad()
+	devtest.WaitUntil(t, "node 1 leads a shard", func() bool {
+		status, err := c.GetNodeStatus(t.Context(), node.ID)
+		require.NoError(t, err)
+		for _, replica := range status.Replicas {
+			if replica.IsLeader && replica.ShardId != 0 {
+				return true
+			}
+		}
+		return false
+	})
+
+	advanceScript()
+	startTime := time.Now()
+	devtest.WaitUntil(t, "the blocked worker", func() bool { return strings.Contains(node.ReadLogTail(1<<20), "a worker is blocked") })
+	load.WaitForProgress()
+	t.Log("every shard took writes again after", time.Since(startTime))
+	advanceScript()
+	c.WaitHealthy()
+	load.Stop()
+}
