@@ -6,7 +6,6 @@
 package devtest
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,7 +14,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,9 +22,6 @@ import (
 
 const (
 	defaultShardCount = 8
-	readyTimeout      = 2 * time.Minute
-	conditionTimeout  = time.Minute
-	pollInterval      = 10 * time.Millisecond
 	logTailBytes      = 8 << 10
 )
 
@@ -99,7 +94,7 @@ func StartCluster(t testing.TB, options devcluster.Options) *devcluster.Cluster 
 	options.ServerArguments = slices.Concat(smallNodeArguments, options.ServerArguments)
 	// Cleanups run in reverse order, so this one reads the logs of stopped nodes.
 	t.Cleanup(func() { printLogsOnFailure(t, options.DataDirectory) })
-	cluster, err := devcluster.Start(t.Context(), options)
+	cluster, err := devcluster.Start(NewContext(t), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		for _, node := range cluster.GetNodes() {
@@ -118,22 +113,6 @@ func ReserveAddresses(t testing.TB) [3]string {
 	require.NoError(t, err)
 	t.Cleanup(release)
 	return addresses
-}
-
-// WaitReady fails the test unless the cluster becomes ready.
-func WaitReady(t testing.TB, cluster *devcluster.Cluster) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
-	defer cancel()
-	require.NoError(t, cluster.WaitReady(ctx))
-}
-
-// WaitUntil polls condition on the calling goroutine, and fails the test after conditionTimeout.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(pollInterval) {
-		require.True(t, time.Now().Before(deadline), "timeout: %s", description)
-	}
 }
 
 func printLogsOnFailure(t testing.TB, dataDirectory string) {
