@@ -34,15 +34,21 @@ type Client struct {
 // messages and connections.
 type Stats = router.Stats
 
-// New fetches the cluster's routing. It fails once every endpoint has failed, and
-// if the endpoints belong to several clusters. The client never uses another cluster,
-// even one that takes over a node's address. ctx bounds only this call.
+// New fetches the cluster's routing. It retries until ctx ends, or for 2 minutes if ctx has no
+// deadline. It fails at once if the endpoints belong to several clusters, or if each of them is
+// malformed, fails the TLS handshake or belongs to an unexpected cluster. The client never uses
+// another cluster, even one that takes over a node's address. ctx bounds only this call.
 func New(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstandingBytes < 0 {
 		return nil, fmt.Errorf("MaxOutstandingBytes %d is negative", config.MaxOutstandingBytes)
 	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, router.MinSessionLifetime)
+		defer cancel()
+	}
 	dialer := config.getDialer()
-	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.FindCluster(ctx, config.Endpoints)
+	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

@@ -12,15 +12,16 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
 	// hedgeDelay is how long an endpoint may be silent before the next is tried too.
-	hedgeDelay   = 200 * time.Millisecond
+	hedgeDelay = 200 * time.Millisecond
+	// fetchTimeout bounds one attempt, so that the next one replaces a silent connection.
 	fetchTimeout = 10 * time.Second
 	// unlistedTimeout is how long FindCluster waits for an endpoint that the routing does not list.
 	unlistedTimeout = 3 * time.Second
@@ -37,7 +38,16 @@ type Finder struct {
 	ClusterID   uint64
 }
 
-// FindCluster returns the routing of the endpoints' cluster, and fails if they belong
+// WaitForCluster repeats FindCluster until ctx ends or the error is permanent.
+func (f Finder) WaitForCluster(ctx context.Context, endpoints []string) (routing *onelogv1.Routing, err error) {
+	err = retry.Run(ctx, func() (err error) {
+		routing, err = f.FindCluster(ctx, endpoints)
+		return err
+	})
+	return routing, err
+}
+
+// FindCluster asks each endpoint once. It returns the routing of their cluster, and fails if they belong
 // to several. Otherwise each start of a caller could choose another cluster, and a
 // repeated write would be applied in each.
 func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.Routing, error) {
@@ -65,7 +75,7 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 	for index, endpoint := range endpoints {
 		answer := waitForAnswer(answers[index], getAnswerDeadline(ctx, startTime, routing, endpoint))
 		if answer != nil && answer.ClusterId != routing.ClusterId {
-			return nil, fmt.Errorf("%w: %s to %s, and another to %s", ErrDifferentClusters, endpoint, formatCluster(answer), formatCluster(routing))
+			return nil, retry.MarkPermanent(fmt.Errorf("%w: %s to %s, and another to %s", ErrDifferentClusters, endpoint, formatCluster(answer), formatCluster(routing)))
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -113,7 +123,7 @@ func formatCluster(routing *onelogv1.Routing) string {
 // is above knownVersion.
 func (f Finder) FetchRouting(ctx context.Context, addresses []string, knownVersion uint64) (*onelogv1.Routing, error) {
 	if len(addresses) == 0 {
-		return nil, errors.New("no endpoints are configured")
+		return nil, retry.MarkPermanent(errors.New("no endpoints are configured"))
 	}
 	type result struct {
 		routing *onelogv1.Routing
@@ -164,18 +174,18 @@ func (f Finder) fetchNodeRouting(ctx context.Context, address string, knownVersi
 	routing, _, err := rpc.FetchAddresses(address, func(target string, option grpc.CallOption) (*onelogv1.Routing, error) {
 		connection, err := f.Dial(target)
 		if err != nil {
-			return nil, err
+			return nil, retry.MarkPermanent(err)
 		}
 		defer connection.Close()
 		return onelogv1.NewKVClient(connection).GetRouting(ctx, &onelogv1.GetRoutingRequest{KnownVersion: knownVersion}, option)
 	})
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%s: %s", address, status.Convert(err).Message())
+		return nil, fmt.Errorf("%s: %w", address, rpc.ConvertError(err))
 	case f.ClusterID != 0 && routing.ClusterId != f.ClusterID:
-		return nil, fmt.Errorf("%s belongs to %s, expected ID %d", address, formatCluster(routing), f.ClusterID)
+		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected ID %d", address, formatCluster(routing), f.ClusterID))
 	case f.ClusterName != "" && routing.ClusterName != f.ClusterName:
-		return nil, fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName)
+		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName))
 	case knownVersion == 0 && len(routing.Shards) == 0:
 		return nil, fmt.Errorf("%s: routing has no shards", address)
 	}

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// A session write is retried for minSessionLifetime, or until its context's
-	// deadline if that is later. sessionMargin covers the error of cluster time.
-	minSessionLifetime = 2 * time.Minute
+	// MinSessionLifetime is the time for which a session write is retried, unless its
+	// context's deadline is later. sessionMargin covers the error of cluster time.
+	MinSessionLifetime = 2 * time.Minute
 	maxSessionLifetime = request.MaxSessionLifetime - 5*time.Minute
 	sessionMargin      = 10 * time.Second
 	// maxSessionSize bounds the encoded session field of a request.
@@ -111,7 +111,7 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 	size := message.SizeVT()
 	capacity := size
 	if !c.isRepeatable && !r.config.IsForwarder {
-		c.isRepeatable, c.expiresAt = true, now+min(max(c.deadline-now, minSessionLifetime), maxSessionLifetime)
+		c.isRepeatable, c.expiresAt = true, now+min(max(c.deadline-now, MinSessionLifetime), maxSessionLifetime)
 		capacity += maxSessionSize
 	}
 	c.encoded, c.requestSize = make([]byte, size, capacity), size

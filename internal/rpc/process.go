@@ -8,7 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/retry"
 )
 
 const (
@@ -65,9 +66,15 @@ func FetchAddresses[T any](endpoint string, fetch func(address string, option gr
 	}
 	result, registered, err := fetchProcess(process.RegisteredAddress)
 	if err != nil {
-		err = fmt.Errorf("the node does not answer at its registered address %s: %s", process.RegisteredAddress, status.Convert(err).Message())
-	} else if registered.ID != process.ID {
-		err = fmt.Errorf("another process answers at the node's registered address %s: it is a copy of that node", process.RegisteredAddress)
+		return result, process, fmt.Errorf("the node does not answer at its registered address %s: %w", process.RegisteredAddress, ConvertError(err))
+	}
+	if registered.ID == process.ID {
+		return result, process, nil
+	}
+	err = fmt.Errorf("another process answers at the node's registered address %s: it is a copy of that node", process.RegisteredAddress)
+	// A restart between the two calls also changes the ID, but then the first process is gone.
+	if _, current, _ := fetchProcess(endpoint); current.ID == process.ID {
+		err = retry.MarkPermanent(err)
 	}
 	return result, process, err
 }

@@ -202,7 +202,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "copy_returns_addresses",
-		replacements: []replacement{{"internal/rpc/process.go", "registered.ID != process.ID", "registered.ID == \"\""}},
+		replacements: []replacement{{"internal/rpc/process.go", "registered.ID == process.ID", "registered.ID != \"\""}},
 		tests:        []testName{nameSimulationTest("TestClone_OfTwoMachinesHasNoEffectOnTheOriginalCluster")},
 	},
 	{
