@@ -27,6 +27,7 @@ type testGroup struct {
 	membership *nodev1.Membership
 	hosts      []*testHost // indexed by node ID, which is also the replica ID
 	messages   []wire.Message
+	random     *rand.Rand
 	// downNodeIDs have no connection to any node.
 	downNodeIDs []uint32
 	// usesOnlyLibrary keeps followers from bypassing the library.
@@ -86,7 +87,7 @@ func (l testLink) GetFlags() transport.Flags { return transport.FlagCompares }
 func (l testLink) IsSuspect() bool           { return false }
 
 func (h *testHost) GetFormatVersion() uint32 { return format.CurrentVersion }
-func (h *testHost) GetRandom() uint64        { return rand.Uint64() }
+func (h *testHost) GetRandom() uint64        { return h.group.random.Uint64() }
 func (h *testHost) IsLightlyLoaded() bool    { return false }
 func (h *testHost) IsUnfit() bool            { return false }
 func (h *testHost) IsThrottled(*Group) bool  { return h.isThrottled }
@@ -111,7 +112,7 @@ func (h *testHost) AppendLog(_ uint32, state logstore.HardState, entries []*raft
 func (h *testHost) HoldResponse(_ *Group, m wire.Message) { h.held = append(h.held, m) }
 
 func newTestGroup(t *testing.T, voterCount uint32) *testGroup {
-	g := &testGroup{t: t, membership: &nodev1.Membership{Version: 1}, hosts: make([]*testHost, voterCount+1)}
+	g := &testGroup{t: t, random: rand.New(rand.NewPCG(*firstSeed, 0)), membership: &nodev1.Membership{Version: 1}, hosts: make([]*testHost, voterCount+1)}
 	for nodeID := uint32(1); nodeID <= voterCount; nodeID++ {
 		g.membership.Members = append(g.membership.Members, &nodev1.Member{ReplicaId: uint64(nodeID), NodeId: nodeID, StoreId: testStoreID})
 		g.hosts[nodeID] = &testHost{group: g}

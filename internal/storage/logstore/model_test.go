@@ -170,7 +170,7 @@ func (h *harness) updateModel(ticket uint64, update func(shards map[uint32]model
 }
 
 func (h *harness) reset(id uint32, index uint64) {
-	state := HardState{Term: h.random.Uint64N(5) + 1, Vote: h.random.Uint64N(3), Commit: rand.Uint64()}
+	state := HardState{Term: h.random.Uint64N(5) + 1, Vote: h.random.Uint64N(3), Commit: h.random.Uint64()}
 	shard := modelShard{replicaID: h.random.Uint64(), state: state, resetIndex: index, resetTerm: state.Term, flushedIndex: index}
 	h.batch.Reset(id, shard.replicaID, state, index, state.Term)
 	h.updateModel(h.ticket+1, func(shards map[uint32]modelShard) { shards[id] = shard })
@@ -187,7 +187,7 @@ func (h *harness) append(id uint32, overwriteCount uint64, sizes ...int) {
 		h.reset(id, 0)
 	}
 	shard := h.getState().shards[id]
-	if shard.state.Commit = rand.Uint64(); overwriteCount > 0 {
+	if shard.state.Commit = h.random.Uint64(); overwriteCount > 0 {
 		shard.state.Term, shard.state.Vote = shard.state.Term+1, h.random.Uint64N(3)
 	}
 	if len(sizes) > 0 {

@@ -6,12 +6,15 @@
 package devtest
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -21,8 +24,9 @@ import (
 )
 
 const (
-	defaultShardCount = 8
-	logTailBytes      = 8 << 10
+	defaultShardCount    = 8
+	logTailBytes         = 8 << 10
+	maxParallelTestCount = 4
 )
 
 // smallNodeArguments let many clusters share a small machine.
@@ -37,9 +41,13 @@ var builds struct {
 	binaries  map[string]string // by package path
 }
 
-// RunMain runs the tests and then removes the built binaries.
+// RunMain runs the tests and then removes the built binaries. It lowers the default of -parallel,
+// because each test runs a whole cluster, and "go test" runs several packages at once.
 func RunMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "onelog-devtest-")
+	if err == nil {
+		err = flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTestCount)))
+	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -56,9 +64,12 @@ func BuildBinary(t testing.TB) string {
 }
 
 // BuildPackage returns the path of a main package's binary. It builds each
-// package once under RunMain, and otherwise once per call.
+// package once under RunMain, and otherwise once per call. With -short it skips the test.
 func BuildPackage(t testing.TB, packagePath string) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short runs only code in the test's process")
+	}
 	builds.Lock()
 	defer builds.Unlock()
 	if binary, found := builds.binaries[packagePath]; found {
