@@ -31,7 +31,7 @@ func newBackupCommand() *cobra.Command {
 Each shard is consistent by itself, at some moment between the start and the end of the backup.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, transferTimeout)
 	check := command.Flags().Bool("check", false, "verify the checksums of an existing backup instead; needs no cluster")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, err := runBackup(command, flags, backup.Directory{FS: disk.NewOS(), Path: arguments[0]}, *check)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/chaos"
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 )
 
@@ -79,12 +80,14 @@ The exit status is 0 only without violations. A check that times out is a violat
 func observeCluster(ctx context.Context, options chaos.Options, flags *clientFlags) (*chaos.Report, error) {
 	dialer, err := flags.getDialer()
 	if err == nil {
-		_, err = flags.findCluster(ctx)
+		connectCtx, cancel := context.WithTimeout(ctx, options.RecoveryTimeout)
+		_, err = flags.findCluster(connectCtx)
+		cancel()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return chaos.Observe(ctx, options, dialer, flags.getEndpoints())
+	return chaos.Observe(cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: options.RecoveryTimeout}), options, dialer, flags.getEndpoints())
 }
 
 // runLocalChaos keeps the nodes' data and logs only after a violation.

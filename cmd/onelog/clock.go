@@ -16,7 +16,7 @@ keys are not affected. The command changes nothing unless a majority of the node
 is running and all their wall clocks agree.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, changeTimeout)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		admin, err := connectAdmin(command, flags)
 		if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,7 @@ func init() { rootCommand.AddCommand(newDevCommand()) }
 
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
+	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "dev [flags] [-- SERVER_FLAGS]",
 		Short: "Run a local cluster, one process per node",
@@ -33,7 +36,7 @@ its command in DATA_DIR/cluster.json restarts it. Flags after -- go to every nod
 				return fmt.Errorf("unexpected argument %q: put server flags after --", arguments[0])
 			}
 			options.ServerArguments = arguments
-			return runDev(command, options)
+			return runDev(command, options, timeout)
 		},
 	}
 	flags := command.Flags()
@@ -45,10 +48,14 @@ its command in DATA_DIR/cluster.json restarts it. Flags after -- go to every nod
 	flags.BoolVar(&options.TLS, "tls", false, "use mutual TLS from now on, with certificates in DATA_DIR/certs")
 	flags.IntVar(&options.Scatter, "scatter", 1, "placement of a new cluster: see init")
 	flags.BoolVar(&options.RandomPlacement, "random-placement", false, "placement of a new cluster: see init")
+	flags.DurationVar(&timeout, "timeout", devcluster.DefaultStartTimeout, "how long the start may take")
 	return command
 }
 
-func runDev(command *cobra.Command, options devcluster.Options) error {
+func runDev(command *cobra.Command, options devcluster.Options, timeout time.Duration) error {
+	if timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
+	}
 	// An omitted flag leaves the value to the existing data or to the default.
 	for name, value := range map[string]*int{
 		"nodes": &options.NodeCount, "shards": &options.ShardCount, "replicas": &options.ReplicaCount, "base-port": &options.BasePort,
@@ -73,7 +80,9 @@ func runDev(command *cobra.Command, options devcluster.Options) error {
 
 	ctx := command.Context()
 	fmt.Fprintf(command.ErrOrStderr(), "Starting the cluster in %s\n", options.DataDirectory)
-	cluster, err := devcluster.Start(ctx, options)
+	startCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	cluster, err := devcluster.Start(startCtx, options)
 	if err != nil {
 		return err
 	}

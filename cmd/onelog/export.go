@@ -25,7 +25,7 @@ the format of import. FILE "-" is standard output; the summary then goes to stan
 A running cluster is not exported at one instant: stop writers for a consistent copy.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, transferTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		admin, err := connectAdmin(command, flags)
 		if err != nil {

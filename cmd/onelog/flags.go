@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,8 @@ type clientFlags struct {
 	clusterName, clusterID string
 	json                   bool
 	tlsFiles               security.Files
+	// retryTimeout is the --timeout of an administrative command.
+	retryTimeout time.Duration
 }
 
 // addClientFlags adds the client flags to command and its subcommands.
@@ -74,7 +77,7 @@ func (f *clientFlags) getClientConfig() (client.Config, error) {
 	return config, err
 }
 
-// findCluster returns the routing of the expected cluster, and restricts all later
+// findCluster waits for the routing of the expected cluster, and restricts all later
 // connections to that cluster.
 func (f *clientFlags) findCluster(ctx context.Context) (*onelogv1.Routing, error) {
 	config, err := f.getClientConfig()
@@ -82,7 +85,7 @@ func (f *clientFlags) findCluster(ctx context.Context) (*onelogv1.Routing, error
 		return nil, err
 	}
 	dialer := rpc.Dialer{Network: network.TCP{}, TLS: config.TLS}
-	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.FindCluster(ctx, config.Endpoints)
+	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

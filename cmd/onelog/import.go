@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +43,7 @@ Existing keys are overwritten, and the last line of a key wins. The import stops
 at the first invalid line. After a failure, repeat the command to resume.`,
 		Args: cobra.ExactArgs(1),
 	}}
-	c.flags = addClientFlags(c.Command)
+	c.flags = addAdminFlags(c.Command, transferTimeout)
 	c.Flags().BoolVar(&c.check, "check", false, "validate every line and write nothing; needs no cluster")
 	c.Flags().BoolVar(&c.restart, "restart", false, "start at the first line instead of resuming")
 	c.Flags().StringVar(&c.checkpointPath, "checkpoint", "", "`file` that records the progress (default: in the user's cache directory; none for a pipe)")
@@ -132,7 +133,9 @@ func (c *importCommand) importWithProgress(input io.Reader, size int64, options 
 }
 
 func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
-	routing, err := c.flags.findCluster(c.Context())
+	ctx, cancel := context.WithTimeout(c.Context(), c.flags.retryTimeout)
+	defer cancel()
+	routing, err := c.flags.findCluster(ctx)
 	if err != nil {
 		return bulk.ImportSummary{}, err
 	}
@@ -140,12 +143,12 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 	if err != nil {
 		return bulk.ImportSummary{}, err
 	}
-	store, err := client.New(c.Context(), config)
+	store, err := client.New(ctx, config)
 	if err != nil {
 		return bulk.ImportSummary{}, err
 	}
 	defer store.Close()
-	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), ID: bulk.NewImportID()}
+	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), ID: bulk.NewImportID(), Timeout: c.flags.retryTimeout}
 	if size < 0 && c.checkpointPath == "" {
 		return c.importWithProgress(input, size, options)
 	}

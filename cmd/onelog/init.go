@@ -1,16 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
-	"github.com/dorellpay/onelog/internal/discovery"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -25,7 +22,7 @@ Node IDs are 1, 2, ... in that order. All nodes must be empty and have one --clu
 An interrupted init can be repeated with the same arguments.`,
 		Example: "  onelog init --shards 1500 node{1..45}.example.com:7401",
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, changeTimeout)
 	var options cluster.InitOptions
 	set := command.Flags()
 	set.IntVar(&options.ShardCount, "shards", 64, "number of data shards; fixed for the life of the cluster")
@@ -72,34 +69,4 @@ func printNewCluster(command *cobra.Command, flags *clientFlags, verb string, to
 		verb, topology.ClusterName, summary.NodeCount, summary.ZoneCount, summary.ShardCount, topology.ReplicaCount,
 		summary.MinReplicas, summary.MaxReplicas, summary.MaxPeers, summary.MaxReplicasPerZone)
 	return err
-}
-
-// connectAdmin returns an administrative client, which the caller closes.
-func connectAdmin(command *cobra.Command, flags *clientFlags) (*cluster.Client, error) {
-	dialer, err := flags.getDialer()
-	if err != nil {
-		return nil, err
-	}
-	config, err := flags.getClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	// A node that has met no peer since its start has a topology, but no routing.
-	routing, routingError := flags.findCluster(command.Context())
-	if errors.Is(routingError, discovery.ErrDifferentClusters) {
-		return nil, routingError
-	}
-	admin, err := cluster.Connect(command.Context(), dialer.Dial, flags.getEndpoints())
-	if err != nil {
-		return nil, errors.Join(err, routingError)
-	}
-	topology := admin.GetTopology()
-	expectedName, expectedID := cmp.Or(config.ClusterName, topology.ClusterName), cmp.Or(config.ClusterID, routing.GetClusterId(), topology.ClusterId)
-	if topology.ClusterName != expectedName || topology.ClusterId != expectedID {
-		admin.Close()
-		return nil, errors.Join(routingError,
-			fmt.Errorf("the topology is that of cluster %q (ID %d), expected %q (ID %d)", topology.ClusterName, topology.ClusterId, expectedName, expectedID))
-	}
-	flags.clusterID = strconv.FormatUint(expectedID, 10)
-	return admin, nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 )
@@ -27,7 +26,7 @@ interrupting a command only stops its progress output, and repeating it resumes 
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, changeTimeout)
 	var noWait bool
 	add := &cobra.Command{
 		Use:   "add ADDRESS...",
@@ -128,11 +127,7 @@ func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, f
 
 func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
 	start, previous := time.Now(), ""
-	for {
-		progress, err := admin.GetProgress(command.Context())
-		if err != nil {
-			return err
-		}
+	return admin.WaitForMoves(command.Context(), func(progress cluster.Progress) {
 		line := fmt.Sprintf("%d replicas to copy, %d shards to finish", progress.ReplicaCount, progress.ShardCount)
 		if len(progress.DownNodeIDs) > 0 {
 			line += ", waiting for unreachable nodes " + formatIDs(progress.DownNodeIDs)
@@ -140,13 +135,8 @@ func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
 		if line != previous {
 			fmt.Fprintf(command.ErrOrStderr(), "%8s  %s\n", time.Since(start).Round(time.Second), line)
 		}
-		if previous = line; progress.ShardCount == 0 {
-			return nil
-		}
-		if err := clock.Sleep(command.Context(), time.Second); err != nil {
-			return err
-		}
-	}
+		previous = line
+	})
 }
 
 func printNodeList(command *cobra.Command, flags *clientFlags, status *cluster.Status) error {

@@ -25,7 +25,7 @@ If a node named in --lost-nodes returns and reaches a survivor, its data is eras
 Each surviving replica passes through a temporary file under TMPDIR.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, transferTimeout)
 	set := command.Flags()
 	lostNodes := set.StringSlice("lost-nodes", nil, "IDs of the unreachable nodes whose data is gone")
 	backupPath := set.String("backup", "", "backup directory, for shards without a surviving replica")

@@ -19,7 +19,7 @@ Their number may differ from the old cluster's; the shard count is that of the b
 After an interruption, the same command resumes.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, transferTimeout)
 	options := backup.RestoreOptions{OnVerify: newShardProgress(command, "verified"), OnInstall: newShardProgress(command, "restored")}
 	command.Flags().IntVar(&options.Cluster.ReplicaCount, "replicas", 0, "replicas per shard; 0 means as in the backup")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 		Long:  "Poll every node of the cluster. This works without a quorum of any shard. Shard 0 is the metadata group.",
 		Args:  cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, reportTimeout)
 	listShards := command.Flags().Bool("shards", false, "also list every shard")
 	check := command.Flags().Bool("check", false, "exit with status 1 unless the cluster is healthy")
 	command.RunE = func(command *cobra.Command, _ []string) error {

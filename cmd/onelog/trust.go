@@ -21,7 +21,7 @@ This command ends that wait in the given shards (default: all that have no leade
 disks was rolled back, acknowledged writes may be lost, so start the missing nodes instead if you can.
 Without --accept-data-loss, the command only lists the waiting replicas.`,
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, changeTimeout)
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "let the waiting replicas vote")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shardIDs, err := parseIDs("shard", arguments)

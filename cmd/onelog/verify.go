@@ -32,7 +32,7 @@ func newVerifyCommand() *cobra.Command {
 A replica that differs from a majority is removed, and the cluster copies a new one.
 The exit status is 0 only if every voter answered and all agree.`,
 	}
-	flags := addClientFlags(command)
+	flags := addAdminFlags(command, reportTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shardIDs, err := parseIDs("shard", arguments)
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -32,11 +31,10 @@ func Create(ctx context.Context, client *cluster.Client, directory Directory, on
 	}
 	getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
 	err := cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getLeader, cluster.MaxReadsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
-		return client.CallLeader(ctx, shardID, func(address string) error {
-			return readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) (err error) {
-				manifest.Shards[shardID-1], err = writeShardFile(ctx, directory, shardID, receive)
-				return err
-			})
+		var progress transferProgress
+		return client.CallLeader(ctx, shardID, func(address string) (err error) {
+			manifest.Shards[shardID-1], err = copyShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, directory, &progress)
+			return err
 		})
 	})
 	if err == nil {

@@ -46,14 +46,14 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		}
 		topology = plan.Topology
 	}
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
 	return cluster.RunAll(len(r.survey.Topology.Nodes), func(index int) error {
 		descriptor := r.survey.Topology.Nodes[index]
 		if !planner.IsServing(descriptor, r.survey.Statuses[descriptor.Id]) {
 			return nil
 		}
-		if _, err := client.GetNode(descriptor.ClientAddress).SetTopology(ctx, topology); err != nil {
+		if err := client.ChangeNode(ctx, descriptor.ClientAddress, func(ctx context.Context, node nodev1.NodeClient) (*nodev1.Empty, error) {
+			return node.SetTopology(ctx, topology)
+		}); err != nil {
 			return fmt.Errorf("node %d: %w", descriptor.Id, err)
 		}
 		return nil

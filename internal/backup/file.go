@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -60,7 +61,7 @@ func writeShardFile(ctx context.Context, directory Directory, shardID uint32, re
 	path := directory.getShardPath(shardID)
 	output, err := directory.FS.Create(path+disk.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return ShardFile{}, markPermanent(err)
+		return ShardFile{}, retry.MarkPermanent(err)
 	}
 	digest := &fileDigest{hash: sha256.New()}
 	// The digest comes first, because vfs.File.Write may modify its argument.
@@ -71,7 +72,7 @@ func writeShardFile(ctx context.Context, directory Directory, shardID uint32, re
 			return nil, err
 		}
 		_, err = protodelim.MarshalTo(writer, chunk)
-		return chunk, markPermanent(err)
+		return chunk, retry.MarkPermanent(err)
 	}, digest)
 	if err != nil {
 		_ = output.Close()
@@ -81,7 +82,7 @@ func writeShardFile(ctx context.Context, directory Directory, shardID uint32, re
 	if err = errors.Join(output.Sync(), output.Close()); err == nil {
 		err = directory.FS.Rename(path+disk.TemporarySuffix, path)
 	}
-	return file, markPermanent(err)
+	return file, retry.MarkPermanent(err)
 }
 
 // readShardFile passes a shard's file to consume, and copies its bytes to digest.

@@ -4,24 +4,18 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// VersionGap separates the record versions after a restore or an import from
-	// those of lost writes, so that a condition on such a version cannot hold.
-	VersionGap = 1 << 40
-	// An installation is attempted for about half a minute.
-	maxInstallAttempts = 30
-	installRetryDelay  = time.Second
-)
+// VersionGap separates the record versions after a restore or an import from
+// those of lost writes, so that a condition on such a version cannot hold.
+const VersionGap = 1 << 40
 
 // installation creates the first replicas of a shard from a file.
 type installation struct {
@@ -52,25 +46,25 @@ func createMembership(topology *nodev1.Topology, nodeIDs []uint32, firstID uint6
 func (i installation) installMembers(ctx context.Context, members []*nodev1.Member) error {
 	return cluster.RunAll(len(members), func(index int) error {
 		member := members[index]
-		node := i.connections.GetNode(planner.FindNode(i.topology, member.NodeId).ClientAddress)
-		for attempt := 1; ; attempt++ {
-			err := i.sendSnapshot(ctx, node, member)
-			if err == nil || i.isInstalled(ctx, node, member) {
+		address := planner.FindNode(i.topology, member.NodeId).ClientAddress
+		var progress transferProgress
+		if err := cluster.Retry(ctx, func() error {
+			err := i.sendSnapshot(ctx, address, member, &progress)
+			if err == nil || i.isInstalled(ctx, address, member) {
 				return nil
 			}
-			if attempt == maxInstallAttempts || clock.Sleep(ctx, installRetryDelay) != nil {
-				return fmt.Errorf("install shard %d on node %d: %w", i.shardID, member.NodeId, err)
-			}
+			return progress.finishAttempt(err)
+		}); err != nil {
+			return fmt.Errorf("install shard %d on node %d at %s: %w", i.shardID, member.NodeId, address, err)
 		}
+		return nil
 	})
 }
 
 // isInstalled resolves an attempt whose reply was lost, or that was so slow that
 // the controller replaced the member.
-func (i installation) isInstalled(ctx context.Context, node nodev1.NodeClient, member *nodev1.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, installRetryDelay)
-	defer cancel()
-	status, _ := node.GetStatus(ctx, &nodev1.GetStatusRequest{})
+func (i installation) isInstalled(ctx context.Context, address string, member *nodev1.Member) bool {
+	status, _ := i.connections.GetStatus(ctx, address, false)
 	for _, replica := range status.GetReplicas() {
 		if replica.ShardId == i.shardID && replica.ReplicaId >= member.ReplicaId {
 			return status.Node.GetStoreId() == member.StoreId
@@ -79,9 +73,21 @@ func (i installation) isInstalled(ctx context.Context, node nodev1.NodeClient, m
 	return false
 }
 
-func (i installation) sendSnapshot(ctx context.Context, node nodev1.NodeClient, member *nodev1.Member) error {
+func (i installation) sendSnapshot(ctx context.Context, address string, member *nodev1.Member, progress *transferProgress) error {
 	target := &nodev1.SnapshotTarget{ClusterId: i.topology.ClusterId, StoreId: member.StoreId, ShardId: i.shardID, ReplicaId: member.ReplicaId, Bootstrap: true}
-	return snapshot.Install(ctx, node, target, stallTimeout, func(send snapshot.SendFunc) error { return i.writeSnapshot(ctx, send) })
+	return snapshot.Install(ctx, i.connections.GetNode(address), target, cluster.LimitAttemptTimeout(ctx, stallTimeout), func(send snapshot.SendFunc) error {
+		var sendErr error
+		err := i.writeSnapshot(ctx, func(chunk *nodev1.SnapshotChunk) error {
+			if sendErr = send(chunk); sendErr == nil {
+				progress.chunkCount++
+			}
+			return sendErr
+		})
+		if sendErr != nil {
+			return sendErr
+		}
+		return retry.MarkPermanent(err) // The source file is missing or damaged.
+	})
 }
 
 func (i installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc) error {

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,13 +12,15 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // membershipGap exceeds the changes of a membership, or of the topology, that a
 // lost majority can have committed without a survivor.
 const membershipGap = 1 << 16
+
+var errNodeNotRunning = errors.New("is not running")
 
 // Source is where a recovered shard's data comes from.
 type Source string
@@ -54,13 +57,23 @@ type Recovery struct {
 }
 
 // PlanRecovery finds the shards without a majority of running voters. It changes
-// nothing. An unreachable voter must be on one of lostNodeIDs. backup may be
+// nothing. It waits for their unreachable voters, except those on lostNodeIDs. backup may be
 // nil, and is used only for shards without any surviving replica.
-func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uint32, backup *Directory) (*Recovery, error) {
-	survey := client.TakeSurvey(ctx)
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
+func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uint32, backup *Directory) (recovery *Recovery, err error) {
+	err = cluster.Retry(ctx, func() (err error) {
+		survey := client.TakeCompleteSurvey(ctx)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if recovery, err = planFromSurvey(ctx, survey, lostNodeIDs, backup); errors.Is(err, errNodeNotRunning) {
+			return err
+		}
+		return retry.MarkPermanent(err)
+	})
+	return recovery, err
+}
+
+func planFromSurvey(ctx context.Context, survey *cluster.Survey, lostNodeIDs []uint32, backup *Directory) (*Recovery, error) {
 	for _, nodeID := range lostNodeIDs {
 		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil {
 			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
@@ -156,7 +169,7 @@ func checkNodesAreLost(survey *cluster.Survey, shardID uint32, lostNodeIDs []uin
 		status := survey.Statuses[nodeID]
 		mayReturn := survey.Failures[nodeID] != nil || status.GetState() == nodev1.NodeStatus_STATE_STARTING
 		if mayReturn && !slices.Contains(lostNodeIDs, nodeID) {
-			return fmt.Errorf("shard %d has no majority, and its node %d is not running: start that node, or name it as lost", shardID, nodeID)
+			return fmt.Errorf("shard %d has no majority, and its node %d %w: start that node, or name it as lost", shardID, nodeID, errNodeNotRunning)
 		}
 	}
 	return nil
@@ -213,8 +226,9 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 		source = *r.backup
 	case SourceReplica:
 		address, request := r.survey.GetAddress(shard.SourceNodeID), &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true}
-		if err := readShard(ctx, client, address, request, func(receive snapshot.ReceiveFunc) error {
-			_, err := writeShardFile(ctx, source, shard.ShardID, receive)
+		var progress transferProgress
+		if err := cluster.Retry(ctx, func() error {
+			_, err := copyShard(ctx, client, address, request, source, &progress)
 			return err
 		}); err != nil {
 			return err

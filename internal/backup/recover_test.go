@@ -26,7 +26,7 @@ func TestRecover_RestartsShardsAndMetadataFromSurvivors(t *testing.T) {
 	require.NoError(t, c.Restart(1))
 	c.WaitUntil("node 1 is empty", func(status *cluster.Status) bool { return status.Nodes[0].State == "empty" })
 
-	c.RequireFailure("its node 3 is not running", "recover", "--lost-nodes", "2", "--accept-data-loss")
+	c.RequireTimeout("its node 3 is not running", "recover", "--lost-nodes", "2", "--accept-data-loss")
 	c.RequireFailure("node 4 is named as lost, but is running", "recover", "--lost-nodes", "2,3,4", "--accept-data-loss")
 	c.RequireFailure("nothing was changed", "recover", "--lost-nodes", "2,3")
 	c.WaitUntil("no shard has a leader", func(status *cluster.Status) bool { return len(status.LeaderlessShards) == 9 })

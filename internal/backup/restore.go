@@ -10,6 +10,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -47,8 +48,15 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	}
 	connections := cluster.NewConnections(options.Cluster.Dial)
 	defer connections.Close()
-	missing, err := findMissingMembers(topology, cluster.TakeSurvey(ctx, connections, topology))
-	if err != nil {
+	var missing map[uint32][]*nodev1.Member
+	if err := cluster.Retry(ctx, func() (err error) {
+		survey := cluster.TakeSurvey(ctx, connections, topology)
+		if err := checkNodesHaveStarted(topology, survey); err != nil {
+			return err
+		}
+		missing, err = findMissingMembers(topology, survey)
+		return retry.MarkPermanent(err)
+	}); err != nil {
 		return nil, err
 	}
 	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds }
@@ -65,11 +73,10 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	return topology, nil
 }
 
-// findMissingMembers returns, by shard ID, the members that remain to be installed.
-// It omits those whose store is lost, which the controller replaces afterwards.
-func findMissingMembers(topology *nodev1.Topology, survey *cluster.Survey) (map[uint32][]*nodev1.Member, error) {
+// checkNodesHaveStarted returns a permanent error if a controller has changed the topology.
+func checkNodesHaveStarted(topology *nodev1.Topology, survey *cluster.Survey) error {
 	if survey.Topology.Version != topology.Version {
-		return nil, cluster.ErrAlreadyRestored
+		return retry.MarkPermanent(cluster.ErrAlreadyRestored)
 	}
 	for _, descriptor := range topology.Nodes {
 		err := survey.Failures[descriptor.Id]
@@ -77,9 +84,15 @@ func findMissingMembers(topology *nodev1.Topology, survey *cluster.Survey) (map[
 			err = errors.New("node is starting")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("restore is incomplete; the same command resumes it: node %d at %s: %w", descriptor.Id, descriptor.ClientAddress, err)
+			return fmt.Errorf("restore is incomplete; the same command resumes it: node %d at %s: %w", descriptor.Id, descriptor.ClientAddress, err)
 		}
 	}
+	return nil
+}
+
+// findMissingMembers returns, by shard ID, the members that remain to be installed.
+// It omits those whose store is lost, which the controller replaces afterwards.
+func findMissingMembers(topology *nodev1.Topology, survey *cluster.Survey) (map[uint32][]*nodev1.Member, error) {
 	hasStore := func(member *nodev1.Member) bool {
 		return planner.IsServing(planner.FindNode(topology, member.NodeId), survey.Statuses[member.NodeId])
 	}

@@ -3,23 +3,31 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// stallTimeout bounds the wait for one message of a snapshot stream.
+// stallTimeout bounds one attempt's wait for one message of a snapshot stream.
 const stallTimeout = 2 * time.Minute
 
-// errBrokenAfterProgress restarts the search for a leader with a new deadline. A
-// node ends a stream whose consumer stalls, which is no sign of a missing leader.
-var errBrokenAfterProgress = errors.New("the stream broke after it had delivered new records")
+// transferProgress finds the attempts of a transfer that get further than all earlier ones.
+type transferProgress struct{ chunkCount, maxChunkCount int }
+
+// finishAttempt returns the attempt's error for cluster.Retry.
+func (p *transferProgress) finishAttempt(err error) error {
+	if p.chunkCount > p.maxChunkCount {
+		p.maxChunkCount, err = p.chunkCount, cluster.MarkProgress(err)
+	}
+	p.chunkCount = 0
+	return err
+}
 
 // StreamRecords reads a linearizable snapshot of one shard from its leader, and
 // visits the live records in engine key order. The arguments of visit are valid
@@ -36,7 +44,7 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 	var shardTime shardtime.Time
 	visitState := func(state *nodev1.AppliedState) error {
 		shardTime = shardtime.FromState(state)
-		return markPermanent(visitCounter(state.LastVersion))
+		return retry.MarkPermanent(visitCounter(state.LastVersion))
 	}
 	add := func(key, encoded []byte) error {
 		if bytes.Compare(key, lastKey) <= 0 {
@@ -54,24 +62,36 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 			}
 			err = visit(kind, key[keyspace.PrefixSize:], record)
 		}
-		return markPermanent(err)
+		return retry.MarkPermanent(err)
 	}
-	for {
-		err := client.CallLeader(ctx, shardID, func(address string) error {
-			startKey := string(lastKey)
-			err := readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
-				_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, add)
-				return err
-			})
-			if _, isPermanent := errors.AsType[cluster.PermanentError](err); err != nil && !isPermanent && string(lastKey) != startKey {
-				return markPermanent(errBrokenAfterProgress)
-			}
+	return client.CallLeader(ctx, shardID, func(address string) error {
+		startKey := string(lastKey)
+		err := readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
+			_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, add)
 			return err
 		})
-		if !errors.Is(err, errBrokenAfterProgress) {
-			return err
+		if string(lastKey) != startKey {
+			return cluster.MarkProgress(err)
 		}
-	}
+		return err
+	})
+}
+
+// copyShard is one attempt to store a shard in a file of directory.
+func copyShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, directory Directory,
+	progress *transferProgress,
+) (file ShardFile, err error) {
+	err = readShard(ctx, client, address, request, func(receive snapshot.ReceiveFunc) (err error) {
+		file, err = writeShardFile(ctx, directory, request.ShardId, func() (*nodev1.SnapshotChunk, error) {
+			chunk, err := receive()
+			if err == nil {
+				progress.chunkCount++
+			}
+			return chunk, err
+		})
+		return err
+	})
+	return file, progress.finishAttempt(err)
 }
 
 // readShard passes one ReadShard stream to consume.
@@ -81,22 +101,15 @@ func readShard(ctx context.Context, client *cluster.Client, address string, requ
 		return err
 	}
 	defer slots.Release(1)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	stream, err := client.GetNode(address).ReadShard(ctx, request)
 	if err != nil {
 		return err
 	}
+	timeout := cluster.LimitAttemptTimeout(ctx, stallTimeout)
 	return consume(func() (*nodev1.SnapshotChunk, error) {
-		defer time.AfterFunc(stallTimeout, cancel).Stop()
+		defer time.AfterFunc(timeout, func() { cancel(snapshot.ErrStalled) }).Stop()
 		return stream.Recv()
 	})
-}
-
-// markPermanent stops the retries of CallLeader after a local error.
-func markPermanent(err error) error {
-	if err == nil {
-		return nil
-	}
-	return cluster.PermanentError{Err: err}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -17,6 +18,25 @@ import (
 
 // maxNodesPerRequest bounds the nodes that one Admin call names.
 const maxNodesPerRequest = 1000
+
+// transientError is a refusal that depends on the present state of the nodes, such as an election.
+type transientError struct{ error }
+
+// convertRefusal tells the client whether to repeat the call: it does after codes.Aborted.
+func convertRefusal(err error) error {
+	if _, isTransient := errors.AsType[transientError](err); isTransient {
+		return status.Error(codes.Aborted, err.Error())
+	}
+	return status.Error(codes.FailedPrecondition, err.Error())
+}
+
+// markProbeFailure marks a failure to reach a node as transient.
+func markProbeFailure(err error) error {
+	if err == nil || retry.IsPermanent(err) {
+		return err
+	}
+	return transientError{err}
+}
 
 // adminService edits the plan with compare-and-set, as one more writer beside
 // the reconciler.
@@ -66,7 +86,7 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 	connections := NewConnections(s.dial)
 	defer connections.Close()
 	if err := inspect(connections, stored.plan.Topology); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
+		return nil, convertRefusal(err)
 	}
 	const maxAttemptCount = 10
 	for range maxAttemptCount {
@@ -75,7 +95,7 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 		}
 		plan := stored.plan.CloneVT()
 		if err := edit(plan); err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
+			return nil, convertRefusal(err)
 		}
 		if plan.EqualVT(stored.plan) {
 			return plan, nil
@@ -95,7 +115,7 @@ func (s *adminService) AddNodes(ctx context.Context, request *adminv1.AddNodesRe
 	var statuses []*nodev1.NodeStatus
 	probe := func(connections *Connections, _ *nodev1.Topology) (err error) {
 		statuses, err = probeNodes(ctx, connections, request.ClientAddresses)
-		return err
+		return markProbeFailure(err)
 	}
 	return s.editPlan(ctx, len(request.ClientAddresses), probe, func(plan *adminv1.Plan) error {
 		for _, nodeStatus := range statuses {
@@ -143,12 +163,18 @@ func checkAddresses(topology *nodev1.Topology, nodeID uint32, nodeStatus *nodev1
 func (s *adminService) DrainNodes(ctx context.Context, request *adminv1.NodeSelection) (*adminv1.Plan, error) {
 	var survey *Survey
 	return s.editPlan(ctx, len(request.NodeIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
+		if err := checkNodeIDs(plan.Topology, request.NodeIds); err != nil {
+			return err
+		}
+		// A repeated call finds the nodes draining or removed, and is not checked again.
+		isRepeated := true
 		for _, nodeID := range request.NodeIds {
-			descriptor := planner.FindNode(plan.Topology, nodeID)
-			if descriptor == nil {
-				return fmt.Errorf("node %d is not in the cluster", nodeID)
+			if descriptor := planner.FindNode(plan.Topology, nodeID); descriptor != nil && descriptor.State != nodev1.NodeDescriptor_STATE_DRAINING {
+				descriptor.State, isRepeated = nodev1.NodeDescriptor_STATE_DRAINING, false
 			}
-			descriptor.State = nodev1.NodeDescriptor_STATE_DRAINING
+		}
+		if isRepeated {
+			return nil
 		}
 		if err := checkDrain(plan.Topology, survey, request.NodeIds); err != nil {
 			return err
@@ -158,22 +184,39 @@ func (s *adminService) DrainNodes(ctx context.Context, request *adminv1.NodeSele
 	})
 }
 
+// checkNodeIDs accepts the IDs of present and of removed nodes.
+func checkNodeIDs(topology *nodev1.Topology, nodeIDs []uint32) error {
+	for _, nodeID := range nodeIDs {
+		if nodeID == 0 || nodeID >= topology.NextNodeId {
+			return fmt.Errorf("node %d is not in the cluster", nodeID)
+		}
+	}
+	return nil
+}
+
 // checkDrain refuses a drain that leaves too few running nodes, or that concerns
 // a shard that cannot change its membership.
 func checkDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) error {
-	runningCount := uint32(0)
+	var remainingCount, runningCount uint32
 	for _, descriptor := range topology.Nodes {
+		if descriptor.State != nodev1.NodeDescriptor_STATE_DRAINING {
+			remainingCount++
+		}
 		if descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE && planner.IsServing(descriptor, survey.Statuses[descriptor.Id]) {
 			runningCount++
 		}
 	}
 	if runningCount < topology.ReplicaCount {
-		return fmt.Errorf("draining nodes %v would leave %d running nodes for %d replicas per shard; add nodes first", nodeIDs, runningCount, topology.ReplicaCount)
+		err := fmt.Errorf("draining nodes %v would leave %d running nodes for %d replicas per shard; add nodes first", nodeIDs, runningCount, topology.ReplicaCount)
+		if remainingCount < topology.ReplicaCount {
+			return err
+		}
+		return transientError{err}
 	}
 	for id, placement := range topology.Shards {
 		isAffected := slices.ContainsFunc(placement.NodeIds, func(nodeID uint32) bool { return slices.Contains(nodeIDs, nodeID) })
 		if isAffected && !survey.Shards[id].HasConfirmedLeader() {
-			return fmt.Errorf("shard %d on nodes %v has no leader with a quorum, so its replicas cannot move", id, placement.NodeIds)
+			return transientError{fmt.Errorf("shard %d on nodes %v has no leader with a quorum, so its replicas cannot move", id, placement.NodeIds)}
 		}
 	}
 	return nil
@@ -182,15 +225,19 @@ func checkDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) err
 func (s *adminService) RemoveNodes(ctx context.Context, request *adminv1.NodeSelection) (*adminv1.Plan, error) {
 	var survey *Survey
 	return s.editPlan(ctx, len(request.NodeIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
+		if err := checkNodeIDs(plan.Topology, request.NodeIds); err != nil {
+			return err
+		}
 		for _, nodeID := range request.NodeIds {
-			if nodeID == 0 || nodeID >= plan.Topology.NextNodeId {
-				return fmt.Errorf("node %d is not in the cluster", nodeID)
+			descriptor := planner.FindNode(plan.Topology, nodeID)
+			if descriptor == nil {
+				continue // An earlier call has removed it.
 			}
-			if descriptor := planner.FindNode(plan.Topology, nodeID); descriptor != nil && descriptor.State != nodev1.NodeDescriptor_STATE_DRAINING {
+			if descriptor.State != nodev1.NodeDescriptor_STATE_DRAINING {
 				return fmt.Errorf("node %d is not drained", nodeID)
 			}
 			if count := countShardsOnNode(plan, survey, nodeID); count > 0 {
-				return fmt.Errorf("node %d still has replicas of %d shards", nodeID, count)
+				return transientError{fmt.Errorf("node %d still has replicas of %d shards", nodeID, count)}
 			}
 		}
 		plan.Topology.Nodes = slices.DeleteFunc(plan.Topology.Nodes, func(node *nodev1.NodeDescriptor) bool { return slices.Contains(request.NodeIds, node.Id) })
@@ -213,11 +260,11 @@ func countShardsOnNode(plan *adminv1.Plan, survey *Survey, nodeID uint32) int {
 func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetNodeAddressRequest) (*adminv1.Plan, error) {
 	var nodeStatus *nodev1.NodeStatus
 	probe := func(connections *Connections, topology *nodev1.Topology) (err error) {
-		if nodeStatus, err = probeNode(ctx, connections, request.ClientAddress); err != nil {
-			return err
+		if nodeStatus, err = getStartedStatus(ctx, connections, request.ClientAddress); err != nil {
+			return markProbeFailure(err)
 		}
 		if known := planner.FindNode(topology, request.NodeId); known != nil && known.ClientAddress != nodeStatus.Node.ClientAddress {
-			if old, err := connections.getStatus(ctx, known.ClientAddress, true); err == nil && planner.IsServing(known, old) && old.Node.ClientAddress == known.ClientAddress {
+			if old, err := connections.GetStatus(ctx, known.ClientAddress, true); err == nil && planner.IsServing(known, old) && old.Node.ClientAddress == known.ClientAddress {
 				return fmt.Errorf("node %d still runs at %s; stop it first", known.Id, known.ClientAddress)
 			}
 		}

@@ -8,27 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/retry"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// The search for a shard's leader ends once leaderTimeout has passed since
-	// the first failed pass, and minPassCount passes have failed.
-	leaderTimeout = 15 * time.Second
-	minPassCount  = 5
-	// leaderRetryDelay separates two passes over a shard's nodes.
-	leaderRetryDelay = 200 * time.Millisecond
-)
+// movePollInterval separates two polls of WaitForMoves.
+const movePollInterval = time.Second
 
-// Client sends administrative calls to the leaders of shards. It is safe for
-// concurrent use.
+// Client sends administrative calls to the leaders of shards, and repeats them as
+// Retry does. It is safe for concurrent use.
 type Client struct {
 	*Connections
 	topology atomic.Pointer[nodev1.Topology]
@@ -38,8 +34,11 @@ type Client struct {
 // caller closes it.
 func Connect(ctx context.Context, dial DialFunc, endpoints []string) (*Client, error) {
 	connections := NewConnections(dial)
-	topology, err := FetchTopology(ctx, connections, endpoints)
-	if err != nil {
+	var topology *nodev1.Topology
+	if err := Retry(ctx, func() (err error) {
+		topology, err = FetchTopology(ctx, connections, endpoints)
+		return err
+	}); err != nil {
 		connections.Close()
 		return nil, err
 	}
@@ -64,27 +63,35 @@ func (c *Client) offerTopology(topology *nodev1.Topology) {
 	}
 }
 
-// TakeSurvey polls all nodes.
+// TakeSurvey polls all nodes once.
 func (c *Client) TakeSurvey(ctx context.Context) *Survey {
 	survey := TakeSurvey(ctx, c.Connections, c.GetTopology())
 	c.offerTopology(survey.Topology)
 	return survey
 }
 
-// WaitForTopology waits a few seconds at most until all running nodes have the
-// client's topology, and returns the last survey.
-func (c *Client) WaitForTopology(ctx context.Context) *Survey {
-	version, deadline := c.GetTopology().Version, time.Now().Add(idlePollInterval+statusTimeout)
-	for {
-		survey := c.TakeSurvey(ctx)
-		isBehind := slices.ContainsFunc(survey.Topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool {
-			nodeStatus := survey.Statuses[descriptor.Id]
-			return planner.IsServing(descriptor, nodeStatus) && nodeStatus.TopologyVersion < version
-		})
-		if !isBehind || time.Now().After(deadline) || clock.Sleep(ctx, leaderRetryDelay) != nil {
-			return survey
+// TakeCompleteSurvey is TakeSurvey for a decision that depends on the failure of nodes. It
+// waits for the whole statusTimeout even for a node that refuses connections.
+func (c *Client) TakeCompleteSurvey(ctx context.Context) *Survey {
+	survey := TakeSurvey(ctx, c.Connections, c.GetTopology(), grpc.WaitForReady(true))
+	c.offerTopology(survey.Topology)
+	return survey
+}
+
+// WaitForTopology waits until all running nodes have the client's topology, and returns
+// the last survey. It has no error, because the controller completes the distribution.
+func (c *Client) WaitForTopology(ctx context.Context) (survey *Survey) {
+	version := c.GetTopology().Version
+	_ = Retry(ctx, func() error {
+		survey = c.TakeSurvey(ctx)
+		for _, descriptor := range survey.Topology.Nodes {
+			if nodeStatus := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, nodeStatus) && nodeStatus.TopologyVersion < version {
+				return fmt.Errorf("node %d has topology version %d, expected %d", descriptor.Id, nodeStatus.TopologyVersion, version)
+			}
 		}
-	}
+		return nil
+	})
+	return survey
 }
 
 // CheckShardID returns an error unless the topology has the shard.
@@ -95,80 +102,73 @@ func CheckShardID(topology *nodev1.Topology, shardID uint32) error {
 	return nil
 }
 
-// PermanentError marks an error of a CallLeader callback that no retry can fix.
-type PermanentError struct{ Err error }
-
-func (e PermanentError) Error() string { return e.Err.Error() }
-
-// Unwrap returns the cause.
-func (e PermanentError) Unwrap() error { return e.Err }
-
-// CallLeader calls the nodes of a shard in turn, the preferred leader first,
-// until call succeeds or returns a PermanentError. It follows the shard to other
-// nodes, and fails after about 15 seconds without a leader.
+// CallLeader calls the nodes of a shard in turn, the preferred leader first, until
+// call succeeds or Retry ends. It follows the shard to other nodes.
 func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(address string) error) error {
-	var deadline time.Time
-	for passCount := 1; ; passCount++ {
-		topology := c.GetTopology()
-		if err := CheckShardID(topology, shardID); err != nil {
-			return err
+	if err := CheckShardID(c.GetTopology(), shardID); err != nil {
+		return err
+	}
+	return Retry(ctx, func() error {
+		err := c.callEachNode(ctx, shardID, call)
+		if err != nil && !retry.IsPermanent(err) {
+			c.refreshTopology(ctx, shardID)
 		}
-		var failures []error
-		var addresses []string
-		for _, nodeID := range topology.Shards[shardID].NodeIds {
-			descriptor := planner.FindNode(topology, nodeID)
-			addresses = append(addresses, descriptor.ClientAddress)
-			err := c.checkNode(ctx, topology, descriptor)
-			if err == nil {
-				err = call(descriptor.ClientAddress)
-			}
-			var permanent PermanentError
-			if errors.As(err, &permanent) {
-				return permanent.Err
-			}
-			if code := status.Code(err); code == codes.OK || code == codes.PermissionDenied || code == codes.Unauthenticated {
+		return err
+	})
+}
+
+// callEachNode is one attempt of CallLeader.
+func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(address string) error) error {
+	topology := c.GetTopology()
+	var failures []error
+	for _, nodeID := range topology.Shards[shardID].NodeIds {
+		descriptor := planner.FindNode(topology, nodeID)
+		_, err := c.checkNode(ctx, topology, descriptor)
+		if err == nil {
+			err = call(descriptor.ClientAddress)
+			// Only the leader makes progress, or aborts a call.
+			if err == nil || retry.IsPermanent(err) || hasProgress(err) {
 				return err
+			} else if status.Code(err) == codes.Aborted {
+				return errors.New(status.Convert(err).Message())
 			}
-			failures = append(failures, fmt.Errorf("node %d: %w", nodeID, err))
 		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(leaderTimeout)
-		}
-		if err := clock.Sleep(ctx, leaderRetryDelay); err != nil {
-			return err
-		}
-		if passCount >= minPassCount && time.Now().After(deadline) {
-			return fmt.Errorf("shard %d has no reachable leader: %w", shardID, errors.Join(failures...))
-		}
-		// All of the shard's former nodes may have left the cluster.
-		for _, nodeID := range topology.Shards[keyspace.MetadataShard].NodeIds {
-			addresses = append(addresses, planner.FindNode(topology, nodeID).GetClientAddress())
-		}
-		slices.Sort(addresses)
-		if newer, err := FetchTopology(ctx, c.Connections, slices.Compact(addresses)); err == nil {
-			c.offerTopology(newer)
-		}
+		failures = append(failures, fmt.Errorf("node %d at %s: %w", nodeID, descriptor.ClientAddress, err))
+	}
+	return fmt.Errorf("shard %d has no reachable leader: %w", shardID, errors.Join(failures...))
+}
+
+// refreshTopology also asks the metadata group, because all of the shard's former nodes may have left the cluster.
+func (c *Client) refreshTopology(ctx context.Context, shardID uint32) {
+	topology := c.GetTopology()
+	var addresses []string
+	for _, nodeID := range slices.Concat(topology.Shards[shardID].NodeIds, topology.Shards[keyspace.MetadataShard].NodeIds) {
+		addresses = append(addresses, planner.FindNode(topology, nodeID).GetClientAddress())
+	}
+	slices.Sort(addresses)
+	if newer, err := FetchTopology(ctx, c.Connections, slices.Compact(addresses)); err == nil {
+		c.offerTopology(newer)
 	}
 }
 
 // checkNode precedes a long call. It fails quickly for a hung node, and for
 // another cluster's node at the same address.
-func (c *Client) checkNode(ctx context.Context, topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor) error {
-	nodeStatus, err := c.getStatus(ctx, descriptor.ClientAddress, true)
+func (c *Client) checkNode(ctx context.Context, topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor) (*nodev1.NodeStatus, error) {
+	nodeStatus, err := c.GetStatus(ctx, descriptor.ClientAddress, true)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return planner.CheckIdentity(topology, descriptor.Id, nodeStatus)
+	return nodeStatus, planner.CheckIdentity(topology, descriptor.Id, nodeStatus)
 }
 
-// CallAdmin makes a call of the Admin service on the metadata leader.
+// CallAdmin makes a call of the Admin service on the metadata leader. All of them are idempotent.
 func (c *Client) CallAdmin(ctx context.Context, call func(context.Context, adminv1.AdminClient) (*adminv1.Plan, error)) (plan *adminv1.Plan, err error) {
 	err = c.CallLeader(ctx, keyspace.MetadataShard, func(address string) error {
-		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		ctx, cancel := withChangeTimeout(ctx)
 		defer cancel()
 		plan, err = call(ctx, adminv1.NewAdminClient(addressConnection{c.Connections, address}))
 		if code := status.Code(err); code == codes.FailedPrecondition || code == codes.InvalidArgument {
-			return PermanentError{errors.New(status.Convert(err).Message())}
+			return retry.MarkPermanent(errors.New(status.Convert(err).Message()))
 		}
 		return err
 	})
@@ -182,7 +182,7 @@ func (c *Client) CallAdmin(ctx context.Context, call func(context.Context, admin
 // RequestRepair tells the controller that a shard is short of replicas. It has no
 // error, because the controller also finds that by itself, within 30 seconds.
 func (c *Client) RequestRepair(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := WithRunningTimeout(ctx, statusTimeout)
 	defer cancel()
 	_, _ = c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 		return admin.Reconcile(ctx, &adminv1.ReconcileRequest{})
@@ -199,8 +199,36 @@ type Progress struct {
 	DownNodeIDs []uint32
 }
 
-// GetProgress compares the plan with the memberships that the nodes report.
-func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
+// WaitForMoves waits until the cluster matches its plan. A copy may take hours, so
+// only the time for which unreachable nodes block the moves counts as time without progress.
+func (c *Client) WaitForMoves(ctx context.Context, onProgress func(Progress)) error {
+	var previous Progress
+	return Retry(ctx, func() error {
+		for {
+			progress, err := c.getProgress(ctx)
+			if err != nil {
+				return retry.MarkPermanent(err)
+			}
+			if onProgress(progress); progress.ShardCount == 0 {
+				return nil
+			}
+			hasAdvanced := len(previous.DownNodeIDs) == 0 || progress.ShardCount < previous.ShardCount || progress.ReplicaCount < previous.ReplicaCount
+			previous = progress
+			if err := clock.Sleep(ctx, movePollInterval); err != nil {
+				return err
+			}
+			if len(progress.DownNodeIDs) > 0 {
+				if err = fmt.Errorf("the moves wait for unreachable nodes %v", progress.DownNodeIDs); hasAdvanced {
+					return MarkProgress(err)
+				}
+				return err
+			}
+		}
+	})
+}
+
+// getProgress compares the plan with the memberships that the nodes report.
+func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 	plan, err := c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 		return admin.GetPlan(ctx, &adminv1.GetPlanRequest{})
 	})

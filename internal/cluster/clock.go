@@ -8,43 +8,52 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// acceptTimeout bounds the wait for cluster time to follow the nodes' step.
+// acceptTimeout bounds one attempt's wait for cluster time to follow the nodes' step.
 const acceptTimeout = 10 * time.Second
 
 // AcceptWallClocks steps cluster time to the wall clocks, and returns a survey
 // after the step. It changes nothing unless a majority of the nodes is running, and
 // all running nodes' wall clocks agree.
 func (c *Client) AcceptWallClocks(ctx context.Context) (*Survey, error) {
+	if err := Retry(ctx, func() error { return c.stepClusterTime(ctx) }); err != nil {
+		return nil, err
+	}
+	return c.TakeSurvey(ctx), nil
+}
+
+// stepClusterTime is one attempt. Each compares the wall clocks again.
+func (c *Client) stepClusterTime(ctx context.Context) error {
+	startTime := time.Now()
 	survey := c.TakeSurvey(ctx)
 	running := slices.DeleteFunc(slices.Clone(survey.Topology.Nodes), func(node *nodev1.NodeDescriptor) bool {
 		return !planner.IsServing(node, survey.Statuses[node.Id])
 	})
 	if 2*len(running) <= len(survey.Topology.Nodes) {
-		return nil, fmt.Errorf("%d of %d nodes are running, expected a majority", len(running), len(survey.Topology.Nodes))
+		return fmt.Errorf("%d of %d nodes are running, expected a majority", len(running), len(survey.Topology.Nodes))
 	}
 	if err := checkWallClocks(survey, running); err != nil {
-		return nil, err
+		if time.Since(startTime) > statusTimeout+minPause {
+			return err // The nodes have read their clocks at different times.
+		}
+		return retry.MarkPermanent(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
+	ctx, cancel := WithRunningTimeout(ctx, LimitAttemptTimeout(ctx, acceptTimeout))
 	defer cancel()
-	err := RunAll(len(running), func(index int) error {
+	return RunAll(len(running), func(index int) error {
 		node := running[index]
 		_, err := c.GetNode(node.ClientAddress).AcceptWallClock(ctx, &nodev1.Empty{})
 		if err == nil {
-			err = clock.WaitUntil(ctx, leaderRetryDelay, func() error { return c.checkClusterTime(ctx, node.ClientAddress) })
+			err = clock.WaitUntil(ctx, confirmationInterval, func() error { return c.checkClusterTime(ctx, node.ClientAddress) })
 		}
 		if err != nil {
 			return fmt.Errorf("accept the wall clock of node %d: %w", node.Id, err)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return c.TakeSurvey(ctx), nil
 }
 
 func checkWallClocks(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
@@ -63,7 +72,7 @@ func checkWallClocks(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
 }
 
 func (c *Client) checkClusterTime(ctx context.Context, address string) error {
-	status, err := c.getStatus(ctx, address, true)
+	status, err := c.GetStatus(ctx, address, true)
 	if err == nil && !clock.IsAgreement(status.WallClockMs, int64(status.ClusterTimeMs)) {
 		return fmt.Errorf("cluster time has not followed the wall clock %s", formatTime(status.WallClockMs))
 	}

@@ -9,15 +9,21 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/retry"
+	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
-	// statusTimeout bounds one GetStatus or GetTopology call.
+	// statusTimeout is the running time after which a node counts as unreachable in one poll.
 	statusTimeout = 3 * time.Second
-	// changeTimeout bounds one call that writes to a node's disk or to a shard.
+	// changeTimeout bounds one attempt of a call that writes to a node's disk or to a shard.
 	changeTimeout = 30 * time.Second
+	// confirmationInterval separates two polls of a node within one attempt.
+	confirmationInterval = 200 * time.Millisecond
 	// MaxReadsPerNode bounds the ReadShard streams from one node. It leaves one of
 	// the node's four send slots to repairs, and no stream times out behind others.
 	MaxReadsPerNode = 3
@@ -70,26 +76,46 @@ func (c *Connections) getConnection(address string) (*grpc.ClientConn, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.byAddress == nil {
-		return nil, errors.New("connections are closed")
+		return nil, retry.MarkPermanent(errors.New("connections are closed"))
 	}
 	if c.byAddress[address] == nil {
 		connection, err := c.dial(address)
 		if err != nil {
-			return nil, fmt.Errorf("dial %q: %w", address, err)
+			return nil, retry.MarkPermanent(fmt.Errorf("dial %q: %w", address, err))
 		}
 		c.byAddress[address] = connection
 	}
 	return c.byAddress[address], nil
 }
 
-func (c *Connections) getStatus(ctx context.Context, address string, omitReplicas bool) (*nodev1.NodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	return c.GetNode(address).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas})
+// GetStatus makes one attempt to get the status of the node at address.
+func (c *Connections) GetStatus(ctx context.Context, address string, omitReplicas bool, options ...grpc.CallOption) (nodeStatus *nodev1.NodeStatus, err error) {
+	err = ProbeNode(ctx, statusTimeout, func(ctx context.Context) (err error) {
+		nodeStatus, err = c.GetNode(address).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas}, options...)
+		return err
+	})
+	return nodeStatus, err
+}
+
+// ChangeNode repeats an idempotent call until the node at address accepts or refuses it.
+func (c *Connections) ChangeNode(ctx context.Context, address string, call func(context.Context, nodev1.NodeClient) (*nodev1.Empty, error)) error {
+	return Retry(ctx, func() error {
+		ctx, cancel := withChangeTimeout(ctx)
+		defer cancel()
+		_, err := call(ctx, c.GetNode(address))
+		if status.Code(err) == codes.FailedPrecondition {
+			return retry.MarkPermanent(err)
+		}
+		return err
+	})
+}
+
+func withChangeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return WithRunningTimeout(ctx, LimitAttemptTimeout(ctx, changeTimeout))
 }
 
 // addressConnection defers dialing to the first call, so that a dial error is
-// reported like any other failed call.
+// reported like any other failed call. It marks the errors that no retry fixes.
 type addressConnection struct {
 	connections *Connections
 	address     string
@@ -100,7 +126,7 @@ func (a addressConnection) Invoke(ctx context.Context, method string, request, r
 	if err != nil {
 		return err
 	}
-	return connection.Invoke(ctx, method, request, reply, options...)
+	return classifyError(ctx, connection.Invoke(ctx, method, request, reply, options...))
 }
 
 func (a addressConnection) NewStream(ctx context.Context, descriptor *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -108,5 +134,29 @@ func (a addressConnection) NewStream(ctx context.Context, descriptor *grpc.Strea
 	if err != nil {
 		return nil, err
 	}
-	return connection.NewStream(ctx, descriptor, method, options...)
+	stream, err := connection.NewStream(ctx, descriptor, method, options...)
+	if err != nil {
+		return nil, classifyError(ctx, err)
+	}
+	return classifiedStream{stream, ctx}, nil
+}
+
+type classifiedStream struct {
+	grpc.ClientStream
+	ctx context.Context
+}
+
+func (s classifiedStream) RecvMsg(message any) error {
+	return classifyError(s.ctx, s.ClientStream.RecvMsg(message))
+}
+
+// classifyError marks a configuration error as permanent, and names the timeout that has canceled a call.
+func classifyError(ctx context.Context, err error) error {
+	if rpc.IsConfigurationError(err) {
+		return retry.MarkPermanent(err)
+	}
+	if cause := context.Cause(ctx); status.Code(err) == codes.Canceled && cause != nil && !errors.Is(cause, context.Canceled) {
+		return status.Error(codes.DeadlineExceeded, cause.Error())
+	}
+	return err
 }

@@ -59,8 +59,8 @@ func TestNodeCommand_RefusesUnsafeAndInvalidChanges(t *testing.T) {
 	voters := before.Shards[1].Voters
 	require.NoError(t, c.Kill(voters[0]))
 	require.NoError(t, c.Kill(voters[1]))
-	c.RequireFailure("would leave 2 running nodes", append([]string{"node", "drain"}, clustertest.FormatIDs(voters[2])...)...)
-	c.RequireFailure("has no leader with a quorum", append([]string{"node", "drain"}, clustertest.FormatIDs(voters[0])...)...)
+	c.RequireTimeout("would leave 2 running nodes", append([]string{"node", "drain"}, clustertest.FormatIDs(voters[2])...)...)
+	c.RequireTimeout("has no leader with a quorum", append([]string{"node", "drain"}, clustertest.FormatIDs(voters[0])...)...)
 	after := clustertest.DecodeJSON[cluster.Status](t, c.RequireFailure("not healthy", "status", "--check", "--json"))
 	require.Equal(t, before.TopologyVersion, after.TopologyVersion)
 	require.Contains(t, after.LeaderlessShards, uint32(1))

@@ -7,26 +7,21 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// startTimeout bounds the wait for a node that has just been started.
-	startTimeout = 10 * time.Second
-	// restoreVersion is the version of the topology that CreateEmpty creates. It keeps
-	// Initialize from completing an interrupted restore with empty shards.
-	restoreVersion = planner.BootstrapVersion + 1
-)
+// restoreVersion is the version of the topology that CreateEmpty creates. It keeps
+// Initialize from completing an interrupted restore with empty shards.
+const restoreVersion = planner.BootstrapVersion + 1
 
 // ErrAlreadyRestored means that the nodes form a cluster whose restore from the
 // same backup is complete. It may have accepted writes since.
@@ -78,34 +73,69 @@ type joinMethod = func(nodev1.NodeClient, context.Context, *nodev1.JoinRequest, 
 
 // createCluster bootstraps empty replicas if restore is nil.
 func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
-	bootstrap := restore == nil
 	if err := options.getPlacementOptions().Validate(len(options.Addresses)); err != nil {
 		return nil, err
 	}
 	connections := NewConnections(options.Dial)
 	defer connections.Close()
-	statuses, err := probeNodes(ctx, connections, options.Addresses)
+	var topology *nodev1.Topology
+	err := Retry(ctx, func() error {
+		statuses, err := probeNodes(ctx, connections, options.Addresses)
+		if err != nil {
+			return err
+		}
+		if !isAttemptResumable(topology, statuses) {
+			if topology, err = chooseTopology(ctx, connections, statuses, options, restore); err != nil {
+				return err
+			}
+		}
+		return joinNodes(ctx, connections, statuses, topology, restore == nil)
+	})
 	if err != nil {
 		return nil, err
 	}
-	var topology *nodev1.Topology
+	return topology, nil
+}
+
+// isAttemptResumable reports whether a Join with topology, which an earlier attempt
+// has chosen, has been applied or may still be. topology may be nil.
+func isAttemptResumable(topology *nodev1.Topology, statuses []*nodev1.NodeStatus) bool {
+	if topology == nil {
+		return false
+	}
+	hasJoined, hasSameStores := false, true
+	for index, nodeStatus := range statuses {
+		if !isEmpty(nodeStatus) && nodeStatus.ClusterId != topology.ClusterId {
+			return false
+		}
+		hasJoined = hasJoined || !isEmpty(nodeStatus)
+		hasSameStores = hasSameStores && nodeStatus.Node.StoreId == topology.Nodes[index].StoreId
+	}
+	return hasJoined || hasSameStores
+}
+
+// chooseTopology returns a new topology for empty nodes, and otherwise that of an interrupted call.
+func chooseTopology(ctx context.Context, connections *Connections, statuses []*nodev1.NodeStatus, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
 	switch joined := slices.IndexFunc(statuses, func(s *nodev1.NodeStatus) bool { return !isEmpty(s) }); {
 	case joined < 0:
-		topology, err = createTopology(statuses, options, restore)
-	case bootstrap:
-		topology, err = loadInterruptedTopology(ctx, connections, statuses, joined, options)
+		topology, err := createTopology(statuses, options, restore)
+		return topology, retry.MarkPermanent(err)
+	case restore == nil:
+		return loadInterruptedTopology(ctx, connections, statuses, joined, options)
 	default:
-		topology, err = loadRestoreTopology(ctx, connections, statuses, joined, options, restore)
+		return loadRestoreTopology(ctx, connections, statuses, joined, options, restore)
 	}
-	if err != nil {
-		return nil, err
-	}
+}
+
+// joinNodes makes one attempt. A refusal is not permanent: a node that is starting
+// refuses too, and the next attempt gets its status.
+func joinNodes(ctx context.Context, connections *Connections, statuses []*nodev1.NodeStatus, topology *nodev1.Topology, bootstrap bool) error {
 	callNode := func(index int, method joinMethod) error {
 		descriptor := topology.Nodes[index]
 		if !isEmpty(statuses[index]) || statuses[index].Node.StoreId != descriptor.StoreId {
 			return nil // Joined already, or a new store that the controller adopts.
 		}
-		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		ctx, cancel := withChangeTimeout(ctx)
 		defer cancel()
 		request := &nodev1.JoinRequest{Topology: topology, NodeId: descriptor.Id, Bootstrap: bootstrap}
 		if _, err := method(connections.GetNode(descriptor.ClientAddress), ctx, request); err != nil {
@@ -120,16 +150,13 @@ func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Res
 		}
 		return nil // Release 1.0.0 lacks the call.
 	}); err != nil {
-		return nil, err
+		return err
 	}
-	// The first node joins alone, so that only one of two concurrent calls proceeds.
+	// The first node joins alone, so that two concurrent calls do not create two clusters.
 	if err := callNode(0, nodev1.NodeClient.Join); err != nil {
-		return nil, err
+		return err
 	}
-	if err := RunAll(len(statuses)-1, func(index int) error { return callNode(index+1, nodev1.NodeClient.Join) }); err != nil {
-		return nil, err
-	}
-	return topology, nil
+	return RunAll(len(statuses)-1, func(index int) error { return callNode(index+1, nodev1.NodeClient.Join) })
 }
 
 func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore *nodev1.Restore) (*nodev1.Topology, error) {
@@ -164,7 +191,7 @@ func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore 
 // loadInterruptedTopology returns the topology that statuses[joined] has, if an
 // interrupted Initialize with the same options left nodes to bootstrap.
 func loadInterruptedTopology(ctx context.Context, connections *Connections, statuses []*nodev1.NodeStatus, joined int, options InitOptions) (*nodev1.Topology, error) {
-	refusal := fmt.Errorf("node at %s belongs to cluster %q: %w", options.Addresses[joined], statuses[joined].ClusterName, ErrAlreadyInitialized)
+	refusal := retry.MarkPermanent(fmt.Errorf("node at %s belongs to cluster %q: %w", options.Addresses[joined], statuses[joined].ClusterName, ErrAlreadyInitialized))
 	for _, nodeStatus := range statuses {
 		if !isEmpty(nodeStatus) && (nodeStatus.TopologyVersion != planner.BootstrapVersion || nodeStatus.ClusterId != statuses[joined].ClusterId) {
 			return nil, refusal
@@ -190,8 +217,8 @@ func loadInterruptedTopology(ctx context.Context, connections *Connections, stat
 		return nil, refusal
 	}
 	if len(topology.Shards)-1 != options.ShardCount || int(topology.ReplicaCount) != options.ReplicaCount {
-		return nil, fmt.Errorf("an interrupted init used shard count %d and replica count %d, not %d and %d",
-			len(topology.Shards)-1, topology.ReplicaCount, options.ShardCount, options.ReplicaCount)
+		return nil, retry.MarkPermanent(fmt.Errorf("an interrupted init used shard count %d and replica count %d, not %d and %d",
+			len(topology.Shards)-1, topology.ReplicaCount, options.ShardCount, options.ReplicaCount))
 	}
 	return topology, nil
 }
@@ -202,15 +229,18 @@ func loadRestoreTopology(ctx context.Context, connections *Connections, statuses
 	restore *nodev1.Restore,
 ) (*nodev1.Topology, error) {
 	newRefusal := func(index int) error {
-		return fmt.Errorf("node at %s is not empty, and not part of a restore of this backup: %w", options.Addresses[index], ErrAlreadyInitialized)
+		return retry.MarkPermanent(fmt.Errorf("node at %s is not empty, and not part of a restore of this backup: %w", options.Addresses[index], ErrAlreadyInitialized))
 	}
 	// A damaged node may have no topology.
 	if active := slices.IndexFunc(statuses, func(s *nodev1.NodeStatus) bool { return s.State == nodev1.NodeStatus_STATE_ACTIVE }); active >= 0 {
 		joined = active
 	}
 	topology, err := FetchTopology(ctx, connections, options.Addresses[joined:joined+1])
+	if err != nil && statuses[joined].State != nodev1.NodeStatus_STATE_DAMAGED {
+		return nil, err
+	}
 	if err != nil || !bytes.Equal(topology.Restore.GetManifestDigest(), restore.ManifestDigest) {
-		return nil, errors.Join(newRefusal(joined), err)
+		return nil, retry.MarkPermanent(errors.Join(newRefusal(joined), err))
 	}
 	for index, nodeStatus := range statuses {
 		if !isEmpty(nodeStatus) && nodeStatus.ClusterId != topology.ClusterId {
@@ -218,7 +248,7 @@ func loadRestoreTopology(ctx context.Context, connections *Connections, statuses
 		}
 	}
 	if slices.ContainsFunc(statuses, func(s *nodev1.NodeStatus) bool { return s.TopologyVersion > restoreVersion }) || topology.Version > restoreVersion {
-		return nil, ErrAlreadyRestored
+		return nil, retry.MarkPermanent(ErrAlreadyRestored)
 	}
 	var addresses []string
 	for _, descriptor := range topology.Nodes {
@@ -226,17 +256,17 @@ func loadRestoreTopology(ctx context.Context, connections *Connections, statuses
 	}
 	hasAddress := func(s *nodev1.NodeStatus, address string) bool { return s.Node.ClientAddress == address }
 	if !slices.EqualFunc(statuses, addresses, hasAddress) || int(topology.ReplicaCount) != options.ReplicaCount {
-		return nil, fmt.Errorf("the earlier restore used replica count %d and the nodes %q, in this order", topology.ReplicaCount, addresses)
+		return nil, retry.MarkPermanent(fmt.Errorf("the earlier restore used replica count %d and the nodes %q, in this order", topology.ReplicaCount, addresses))
 	}
 	return topology, nil
 }
 
-// probeNodes returns the status at each address. It checks that the nodes are
-// distinct, share a cluster name and answer at their advertised addresses.
+// probeNodes makes one attempt to get the status at each address. It checks that the nodes
+// are distinct, share a cluster name and answer at their advertised addresses.
 func probeNodes(ctx context.Context, connections *Connections, addresses []string) ([]*nodev1.NodeStatus, error) {
 	statuses := make([]*nodev1.NodeStatus, len(addresses))
 	err := RunAll(len(addresses), func(index int) (err error) {
-		statuses[index], err = probeNode(ctx, connections, addresses[index])
+		statuses[index], err = getStartedStatus(ctx, connections, addresses[index])
 		return err
 	})
 	if err != nil {
@@ -245,12 +275,12 @@ func probeNodes(ctx context.Context, connections *Connections, addresses []strin
 	indexByAddress := make(map[string]int)
 	for index, nodeStatus := range statuses {
 		if nodeStatus.ClusterName != statuses[0].ClusterName {
-			return nil, fmt.Errorf("node at %s has cluster name %q, but node at %s has %q",
-				addresses[index], nodeStatus.ClusterName, addresses[0], statuses[0].ClusterName)
+			return nil, retry.MarkPermanent(fmt.Errorf("node at %s has cluster name %q, but node at %s has %q",
+				addresses[index], nodeStatus.ClusterName, addresses[0], statuses[0].ClusterName))
 		}
 		for _, address := range []string{nodeStatus.Node.ClientAddress, nodeStatus.Node.PeerAddress} {
 			if other, found := indexByAddress[address]; found {
-				return nil, fmt.Errorf("nodes at %s and %s both advertise address %s", addresses[other], addresses[index], address)
+				return nil, retry.MarkPermanent(fmt.Errorf("nodes at %s and %s both advertise address %s", addresses[other], addresses[index], address))
 			}
 			indexByAddress[address] = index
 		}
@@ -258,23 +288,16 @@ func probeNodes(ctx context.Context, connections *Connections, addresses []strin
 	return statuses, nil
 }
 
-func probeNode(ctx context.Context, connections *Connections, address string) (*nodev1.NodeStatus, error) {
-	deadline := time.Now().Add(startTimeout)
-	nodeStatus, err := connections.getStatus(ctx, address, true)
-	for status.Code(err) == codes.Unavailable || nodeStatus.GetState() == nodev1.NodeStatus_STATE_STARTING {
-		if time.Now().After(deadline) || clock.Sleep(ctx, 50*time.Millisecond) != nil {
-			if err == nil {
-				err = errors.New("node is still starting")
-			}
-			break
-		}
-		nodeStatus, err = connections.getStatus(ctx, address, true)
+func getStartedStatus(ctx context.Context, connections *Connections, address string) (*nodev1.NodeStatus, error) {
+	nodeStatus, err := connections.GetStatus(ctx, address, true)
+	if nodeStatus.GetState() == nodev1.NodeStatus_STATE_STARTING {
+		err = errors.New("node is still starting")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("get status of node at %s: %w", address, err)
 	}
 	if advertised := nodeStatus.GetNode().GetClientAddress(); advertised != address {
-		other, err := connections.getStatus(ctx, advertised, true)
+		other, err := connections.GetStatus(ctx, advertised, true)
 		if err != nil || other.GetNode().GetStoreId() != nodeStatus.GetNode().GetStoreId() {
 			return nil, errors.Join(fmt.Errorf("node at %s advertises client address %q, but does not answer there", address, advertised), err)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -21,7 +22,7 @@ import (
 func interruptInit(t *testing.T, nodes *clustertest.Cluster, joinCount uint32) {
 	dropJoin := func(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		if method == nodev1.Node_Join_FullMethodName && request.(*nodev1.JoinRequest).NodeId > joinCount {
-			return errors.New("interrupted")
+			return retry.MarkPermanent(errors.New("interrupted"))
 		}
 		return invoke(ctx, method, request, reply, connection, options...)
 	}

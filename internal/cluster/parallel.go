@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/internal/retry"
 )
 
 // ProgressFunc receives the number of finished shards.
@@ -58,6 +60,7 @@ func ForEachShard(ctx context.Context, shardIDs []uint32, getNodeIDs func(shardI
 }
 
 // RunAll runs task concurrently for 0 to count-1, and joins the errors.
+// The result is permanent if one of them is.
 func RunAll(count int, task func(index int) error) error {
 	failures := make([]error, count)
 	var group sync.WaitGroup
@@ -65,5 +68,8 @@ func RunAll(count int, task func(index int) error) error {
 		group.Go(func() { failures[index] = task(index) })
 	}
 	group.Wait()
+	if slices.ContainsFunc(failures, retry.IsPermanent) {
+		return retry.MarkPermanent(errors.Join(failures...))
+	}
 	return errors.Join(failures...)
 }

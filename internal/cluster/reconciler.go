@@ -155,7 +155,7 @@ func (r *reconciler) detectMembershipChanges(poll planner.Poll) {
 }
 
 func (r *reconciler) pollNode(ctx context.Context, poll planner.Poll) {
-	poll.Status, _ = r.connections.getStatus(ctx, poll.Node.ClientAddress, poll.OmitReplicas)
+	poll.Status, _ = r.connections.GetStatus(ctx, poll.Node.ClientAddress, poll.OmitReplicas)
 	select {
 	case r.pollResults <- poll:
 	case <-ctx.Done():

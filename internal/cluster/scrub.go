@@ -14,6 +14,8 @@ const (
 	// scrubStartDivisor delays a new leader's first comparison by a fraction of
 	// the interval, an hour by default, to keep it out of starts and failovers.
 	scrubStartDivisor = 24
+	// scrubRetryTimeout is how long a shard without a leader delays the pass.
+	scrubRetryTimeout = 15 * time.Second
 )
 
 // runScrub verifies one shard at a time, and pauses after each so that a pass
@@ -30,7 +32,7 @@ func (c *Controller) runScrub(ctx context.Context, connections *Connections) {
 			c.config.Logger.Debug("cannot advance the scrub", "error", err)
 			continue
 		}
-		result := newClient(connections, topology).VerifyShard(ctx, shardID)
+		result := newClient(connections, topology).VerifyShard(WithRetryPolicy(ctx, RetryPolicy{Timeout: scrubRetryTimeout}), shardID)
 		if ctx.Err() != nil {
 			return
 		}

@@ -4,33 +4,55 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/clock"
+	"google.golang.org/grpc"
+
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// topologyGracePeriod is how long FetchTopology waits for newer answers after
-// the first.
+// topologyGracePeriod is how long FetchTopology waits for the other nodes of a
+// topology after the first answer.
 const topologyGracePeriod = 200 * time.Millisecond
 
-// FetchTopology returns the newest topology that the endpoints hold.
+// FetchTopology makes one attempt to get the newest topology that the endpoints hold. It waits
+// longer for an endpoint that the topology does not list, which may belong to another cluster.
 func FetchTopology(ctx context.Context, connections *Connections, endpoints []string) (*nodev1.Topology, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	topologies := make([]*nodev1.Topology, len(endpoints))
-	err := RunAll(len(endpoints), func(index int) error {
-		topology, err := connections.fetchOwnTopology(ctx, endpoints[index])
-		if err == nil && topology.Version == 0 {
-			err = errors.New("node has not joined a cluster")
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", endpoints[index], err)
+	if len(endpoints) == 0 {
+		return nil, retry.MarkPermanent(errors.New("no endpoints are configured"))
+	}
+	topologies, failures := make([]*nodev1.Topology, len(endpoints)), make([]error, len(endpoints))
+	contexts, cancels := make([]context.Context, len(endpoints)), make([]context.CancelFunc, len(endpoints))
+	for index := range endpoints {
+		contexts[index], cancels[index] = context.WithCancel(ctx)
+		defer cancels[index]()
+	}
+	var startGracePeriod sync.Once
+	_ = RunAll(len(endpoints), func(index int) error {
+		var topology *nodev1.Topology
+		if err := ProbeNode(contexts[index], statusTimeout, func(ctx context.Context) (err error) {
+			topology, err = connections.fetchOwnTopology(ctx, endpoints[index])
+			return err
+		}); err != nil {
+			failures[index] = fmt.Errorf("%s: %w", endpoints[index], err)
+			return nil
 		}
 		topologies[index] = topology
-		_ = clock.Sleep(ctx, topologyGracePeriod*time.Duration(min(1, len(endpoints)-1)))
-		cancel()
+		startGracePeriod.Do(func() {
+			graceCtx, cancel := WithRunningTimeout(contexts[index], topologyGracePeriod)
+			context.AfterFunc(graceCtx, func() {
+				cancel()
+				for _, descriptor := range topology.Nodes {
+					if listed := slices.Index(endpoints, descriptor.ClientAddress); listed >= 0 {
+						cancels[listed]()
+					}
+				}
+			})
+		})
 		return nil
 	})
 	newest := -1
@@ -38,13 +60,13 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 		switch {
 		case topology == nil:
 		case newest >= 0 && topology.ClusterId != topologies[newest].ClusterId:
-			return nil, fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index])
+			return nil, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
 		case newest < 0 || topology.Version > topologies[newest].Version:
 			newest = index
 		}
 	}
 	if newest < 0 {
-		return nil, errors.Join(fmt.Errorf("none of %d endpoints returned a topology", len(endpoints)), err)
+		return nil, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
 	}
 	return topologies[newest], nil
 }
@@ -61,8 +83,8 @@ type Survey struct {
 }
 
 // TakeSurvey polls all nodes of a topology, or of a newer one that a node holds.
-func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.Topology) *Survey {
-	survey := pollTopology(ctx, connections, topology)
+func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.Topology, options ...grpc.CallOption) *Survey {
+	survey := pollTopology(ctx, connections, topology, options...)
 	newest, version := "", topology.Version
 	for _, descriptor := range topology.Nodes {
 		if nodeStatus := survey.Statuses[descriptor.Id]; nodeStatus.GetTopologyVersion() > version {
@@ -71,18 +93,18 @@ func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.
 	}
 	if newest != "" {
 		if newer, err := FetchTopology(ctx, connections, []string{newest}); err == nil {
-			return pollTopology(ctx, connections, newer)
+			return pollTopology(ctx, connections, newer, options...)
 		}
 	}
 	return survey
 }
 
-func pollTopology(ctx context.Context, connections *Connections, topology *nodev1.Topology) *Survey {
+func pollTopology(ctx context.Context, connections *Connections, topology *nodev1.Topology, options ...grpc.CallOption) *Survey {
 	statuses := make([]*nodev1.NodeStatus, len(topology.Nodes))
 	failures := make([]error, len(topology.Nodes))
 	_ = RunAll(len(topology.Nodes), func(index int) error {
 		descriptor := topology.Nodes[index]
-		statuses[index], failures[index] = connections.getStatus(ctx, descriptor.ClientAddress, false)
+		statuses[index], failures[index] = connections.GetStatus(ctx, descriptor.ClientAddress, false, options...)
 		if failures[index] == nil {
 			failures[index] = planner.CheckIdentity(topology, descriptor.Id, statuses[index])
 		}

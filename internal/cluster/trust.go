@@ -43,14 +43,14 @@ func (c *Client) TrustDisks(ctx context.Context, survey *Survey, waiting []Shard
 	for _, replica := range waiting {
 		shardIDs[replica.NodeID] = append(shardIDs[replica.NodeID], replica.ShardID)
 	}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
 	return RunAll(len(survey.Topology.Nodes), func(index int) error {
 		node := survey.Topology.Nodes[index]
 		if shardIDs[node.Id] == nil {
 			return nil
 		}
-		if _, err := c.GetNode(node.ClientAddress).TrustDisk(ctx, &nodev1.TrustDiskRequest{StoreId: node.StoreId, ShardIds: shardIDs[node.Id]}); err != nil {
+		if err := c.ChangeNode(ctx, node.ClientAddress, func(ctx context.Context, client nodev1.NodeClient) (*nodev1.Empty, error) {
+			return client.TrustDisk(ctx, &nodev1.TrustDiskRequest{StoreId: node.StoreId, ShardIds: shardIDs[node.Id]})
+		}); err != nil {
 			return fmt.Errorf("trust the disk of node %d: %w", node.Id, err)
 		}
 		return nil

@@ -4,23 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// checksumTimeout bounds one replica's throttled checksum of one shard.
-	checksumTimeout    = 30 * time.Minute
-	maxCompareAttempts = 3
-)
+// checksumTimeout bounds one attempt to get a replica's throttled checksum of one shard.
+const checksumTimeout = 30 * time.Minute
 
 var errDiverged = errors.New("the shard has stopped, because its replicas have diverged")
 
@@ -48,9 +42,9 @@ type ReplicaChecksum struct {
 	Removed bool   `json:"removed,omitempty"`
 	Error   string `json:"error,omitempty"`
 
-	// isSuperseded is true if the node runs but has no such checksum, as after a
-	// move, a snapshot or a concurrent comparison.
-	isSuperseded bool
+	// isRetryable is true if the node runs but gave no checksum, as after a
+	// move, a snapshot, a restart or a concurrent comparison.
+	isRetryable bool
 }
 
 // Verification is the comparison of one shard's voters at one log index.
@@ -82,13 +76,16 @@ func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress
 // VerifyShard compares the checksums of a shard's voters, and removes those
 // that differ from a majority. Without a majority it removes nothing.
 func (c *Client) VerifyShard(ctx context.Context, shardID uint32) Verification {
-	result := c.compareReplicas(ctx, shardID)
-	for attempt := 1; attempt < maxCompareAttempts && result.Verdict == VerdictIncomplete; attempt++ {
-		if !slices.ContainsFunc(result.Replicas, func(replica ReplicaChecksum) bool { return replica.isSuperseded }) || clock.Sleep(ctx, rand.N(leaderRetryDelay)) != nil {
-			break
-		}
+	var result Verification
+	// The result describes the failure of the last attempt.
+	_ = Retry(ctx, func() error {
 		result = c.compareReplicas(ctx, shardID)
-	}
+		index := slices.IndexFunc(result.Replicas, func(replica ReplicaChecksum) bool { return replica.isRetryable })
+		if result.Verdict != VerdictIncomplete || index < 0 {
+			return nil
+		}
+		return fmt.Errorf("checksum of shard %d on node %d: %s", shardID, result.Replicas[index].NodeID, result.Replicas[index].Error)
+	})
 	for index := range result.Replicas {
 		if replica := &result.Replicas[index]; replica.Divergent {
 			err := c.removeReplica(ctx, shardID, replica, result.Replicas)
@@ -121,8 +118,8 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 	}
 	_ = RunAll(len(result.Replicas), func(index int) error {
 		replica := &result.Replicas[index]
-		if checksum, err := c.getChecksum(ctx, replica.NodeID, shardID, result.Index); err != nil {
-			replica.Error, replica.isSuperseded = err.Error(), status.Code(err) == codes.FailedPrecondition
+		if checksum, isRunning, err := c.getChecksum(ctx, replica.NodeID, shardID, result.Index); err != nil {
+			replica.Error, replica.isRetryable = err.Error(), isRunning && !retry.IsPermanent(err)
 		} else {
 			replica.Checksum, replica.RecordCount = fmt.Sprintf("%016x", checksum.Checksum), checksum.RecordCount
 		}
@@ -132,18 +129,21 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 	return result
 }
 
-func (c *Client) getChecksum(ctx context.Context, nodeID, shardID uint32, index uint64) (*nodev1.Checksum, error) {
+func (c *Client) getChecksum(ctx context.Context, nodeID, shardID uint32, index uint64) (_ *nodev1.Checksum, isRunning bool, _ error) {
 	topology := c.GetTopology()
 	descriptor := planner.FindNode(topology, nodeID)
 	if descriptor == nil {
-		return nil, fmt.Errorf("node %d is not in topology version %d", nodeID, topology.Version)
+		c.refreshTopology(ctx, shardID)
+		return nil, true, fmt.Errorf("node %d is not in topology version %d", nodeID, topology.Version)
 	}
-	if err := c.checkNode(ctx, topology, descriptor); err != nil {
-		return nil, err
+	nodeStatus, err := c.checkNode(ctx, topology, descriptor)
+	if err != nil {
+		return nil, false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
-	return c.GetNode(descriptor.ClientAddress).GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: shardID, Index: index})
+	checksum, err := c.GetNode(descriptor.ClientAddress).GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: shardID, Index: index})
+	return checksum, nodeStatus.State == nodev1.NodeStatus_STATE_ACTIVE || nodeStatus.State == nodev1.NodeStatus_STATE_STARTING, err
 }
 
 // classifyReplicas marks the replicas that differ from a majority.
@@ -199,19 +199,19 @@ func (c *Client) removeReplica(ctx context.Context, shardID uint32, divergent *R
 // callWithMembership is CallLeader for a call that needs the leader's status.
 func (c *Client) callWithMembership(ctx context.Context, shardID uint32, call func(context.Context, nodev1.NodeClient, *nodev1.ReplicaStatus) error) error {
 	return c.CallLeader(ctx, shardID, func(address string) error {
-		nodeStatus, err := c.getStatus(ctx, address, false)
+		nodeStatus, err := c.GetStatus(ctx, address, false)
 		if err != nil {
 			return err
 		}
 		for _, replica := range nodeStatus.Replicas {
 			if replica.ShardId == shardID && replica.Divergence != "" {
-				return PermanentError{fmt.Errorf("%w: node %d reports: %s", errDiverged, nodeStatus.Node.GetId(), replica.Divergence)}
+				return retry.MarkPermanent(fmt.Errorf("%w: node %d reports: %s", errDiverged, nodeStatus.Node.GetId(), replica.Divergence))
 			}
 			if replica.ShardId == shardID && replica.WaitReason != "" {
-				return PermanentError{fmt.Errorf("node %d reports: %s", nodeStatus.Node.GetId(), replica.WaitReason)}
+				return errors.New(replica.WaitReason)
 			}
 			if replica.ShardId == shardID && replica.IsLeader {
-				ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+				ctx, cancel := withChangeTimeout(ctx)
 				defer cancel()
 				return call(ctx, c.GetNode(address), replica)
 			}

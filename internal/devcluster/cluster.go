@@ -21,8 +21,8 @@ import (
 const (
 	clusterName = "dev"
 	zoneCount   = 5
-	// startTimeout bounds the time until every shard has a leader.
-	startTimeout = 3 * time.Minute
+	// DefaultStartTimeout bounds a Start whose context has no deadline.
+	DefaultStartTimeout = 3 * time.Minute
 	// catchUpTimeout bounds how long Start then waits for lagging replicas. The
 	// cluster serves without them, and a rebuild can take arbitrarily long.
 	catchUpTimeout = 10 * time.Second
@@ -128,8 +128,11 @@ func (c *Cluster) prepareDirectory() error {
 }
 
 func (c *Cluster) startNodes(ctx context.Context) error {
-	ctx, cancelTimeout := context.WithTimeout(ctx, startTimeout)
-	defer cancelTimeout()
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancelTimeout context.CancelFunc
+		ctx, cancelTimeout = cluster.WithRunningTimeout(ctx, DefaultStartTimeout)
+		defer cancelTimeout()
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	for range c.shape.NodeCount {
@@ -147,14 +150,14 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	}
 	if err := c.initializeOnce(ctx); err != nil {
 		if ctx.Err() != nil {
-			return fmt.Errorf("initialize the cluster: %w", context.Cause(ctx))
+			return fmt.Errorf("%w\n%w", context.Cause(ctx), err)
 		}
 		return err
 	}
 	if err := c.WaitLeaders(ctx); err != nil {
 		return err
 	}
-	catchUpContext, cancelCatchUp := context.WithTimeout(ctx, catchUpTimeout)
+	catchUpContext, cancelCatchUp := cluster.WithRunningTimeout(ctx, catchUpTimeout)
 	defer cancelCatchUp()
 	if err := c.WaitReady(catchUpContext); err != nil {
 		if ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,9 +10,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster"
 )
 
-// stopTimeout bounds a graceful stop.
+// stopTimeout bounds the running time of a graceful stop.
 const stopTimeout = 30 * time.Second
 
 var errStopTimeout = fmt.Errorf("no exit within %s after SIGTERM", stopTimeout)
@@ -92,10 +95,12 @@ func (p *process) terminateProcess() error {
 	if err := errors.Join(p.sendStopSignal(syscall.SIGTERM), p.sendStopSignal(syscall.SIGCONT)); err != nil {
 		return err
 	}
+	ctx, cancel := cluster.WithRunningTimeout(context.Background(), stopTimeout)
+	defer cancel()
 	select {
 	case <-p.exited:
 		return p.err
-	case <-time.After(stopTimeout):
+	case <-ctx.Done():
 		return errors.Join(errStopTimeout, p.killProcess())
 	}
 }

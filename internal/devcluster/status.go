@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -25,12 +26,13 @@ func (c *Cluster) GetNodeStatus(ctx context.Context, id uint32) (*nodev1.NodeSta
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	// The backoff would delay the detection of a restart.
-	rpc.SkipBackoff(found.connection)
-	status, err := nodev1.NewNodeClient(found.connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
-	if err != nil {
+	var status *nodev1.NodeStatus
+	if err := cluster.ProbeNode(ctx, statusTimeout, func(ctx context.Context) (err error) {
+		// The backoff would delay the detection of a restart.
+		rpc.SkipBackoff(found.connection)
+		status, err = nodev1.NewNodeClient(found.connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
+		return err
+	}); err != nil {
 		return nil, fmt.Errorf("get status of node %d: %w", id, err)
 	}
 	return status, nil
@@ -72,7 +74,7 @@ func (c *Cluster) CheckReadiness(ctx context.Context, id uint32) error {
 	if c.dialer.TLS != nil {
 		address.Scheme = "https"
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := cluster.WithRunningTimeout(ctx, statusTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
 	if err != nil {

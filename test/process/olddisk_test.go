@@ -54,7 +54,7 @@ func TestRolledBackDisk_LosesNoWrite(t *testing.T) {
 	c := startRolledBackCluster(t)
 	require.Contains(t, c.RequireSuccess("status"), "Node 3, shards 0 1: the disk may be old")
 	require.Contains(t, c.RequireFailure("--accept-data-loss", "trust-disks"), "Node 3, shards 0 1")
-	require.Contains(t, c.RequireFailure("2 incomplete", "verify"), "the disk may be old")
+	require.Contains(t, c.RequireTimeout("2 incomplete", "verify"), "the disk may be old")
 	c.RequireFailure("", "get", "counter", "--timeout", "2s")
 	c.applyToNodes(c.Restart, 1, 2)
 	require.Equal(t, "6", strings.TrimSpace(c.RequireSuccess("get", "counter")))
@@ -105,7 +105,7 @@ func TestCopiedDirectories_HaveNoEffectOnTheOriginalCluster(t *testing.T) {
 	}
 	c.WaitHealthy()
 	c.RequireFailure("no peer has confirmed its address", "put", "key", "copy", "--timeout", "2s", copyEndpoints)
-	c.RequireFailure("it is a copy", "node", "drain", "1", copyEndpoints)
+	c.RequireTimeout("it is a copy", "node", "drain", "1", copyEndpoints)
 	require.Equal(t, "original", strings.TrimSpace(c.RequireSuccess("get", "key")))
 	require.Equal(t, before.TopologyVersion, c.WaitHealthy().TopologyVersion)
 }
@@ -146,7 +146,7 @@ func TestClone_OfTheOnlyNodeServesItsOwnClients(t *testing.T) {
 	c.WaitHealthy()
 	// The clone refuses from the start, and names the cause once it has checked its address again.
 	devtest.WaitUntil(t, "the clone reports that it is a copy", func() bool {
-		_, diagnostics, err := c.RunCommand("verify", cloneEndpoint)
+		_, diagnostics, err := c.RunCommand("verify", "--timeout", "1s", cloneEndpoint)
 		require.Error(t, err)
 		return strings.Contains(diagnostics, "a copy")
 	})

@@ -23,6 +23,8 @@ type ImportOptions struct {
 	ID uint64
 	// Start is the prefix that an earlier call has imported, or zero.
 	Start Position
+	// Timeout bounds the wait for one write, and the retries while no write is accepted. 0 means DefaultTimeout.
+	Timeout time.Duration
 	// OnProgress, if set, is called whenever a longer prefix is durable. Its
 	// error ends the import.
 	OnProgress func(Position) error

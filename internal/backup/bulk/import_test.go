@@ -119,7 +119,7 @@ func TestImport_FailsWhenAllWritesAreRefused(t *testing.T) {
 		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: newMapStore(100), OnProgress: func(Position) error { return errors.New("unexpected progress") }})
 		require.ErrorIs(t, err, client.ErrOverloaded)
 		require.ErrorContains(t, err, "line 1:")
-		require.GreaterOrEqual(t, time.Since(startTime), refusalTimeout)
+		require.GreaterOrEqual(t, time.Since(startTime), DefaultTimeout)
 	})
 }
 

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -23,8 +24,8 @@ const (
 
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
-	// refusalTimeout bounds the retries while no write of any lane is accepted.
-	refusalTimeout = 2 * time.Minute
+	// DefaultTimeout is the default of ImportOptions.Timeout.
+	DefaultTimeout = 2 * time.Minute
 )
 
 // Store is the part of *client.Client that an import needs.
@@ -38,6 +39,7 @@ type lane struct {
 	store      Store
 	shardCount uint32
 	request    putRequest
+	timeout    time.Duration
 	// progressTime is when a write was last accepted. All lanes share it, because
 	// they compete for the same capacity.
 	progressTime *atomic.Pointer[time.Time]
@@ -52,7 +54,10 @@ type recordID struct{ key, idempotencyKey string }
 func (r *record) getID() recordID { return recordID{string(r.key), string(r.idempotencyKey)} }
 
 func newLane(options ImportOptions, progressTime *atomic.Pointer[time.Time]) *lane {
-	return &lane{store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.ID), progressTime: progressTime, lastLines: map[recordID]uint64{}}
+	return &lane{
+		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.ID), timeout: cmp.Or(options.Timeout, DefaultTimeout),
+		progressTime: progressTime, lastLines: map[recordID]uint64{},
+	}
 }
 
 // raiseCounters writes a version_counter line to every shard. A request is
@@ -99,7 +104,7 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 			delay = minRetryDelay
 			l.progressTime.Store(new(time.Now()))
 		}
-		mayRetry := min(time.Since(startTime), time.Since(*l.progressTime.Load())) < refusalTimeout
+		mayRetry := min(time.Since(startTime), time.Since(*l.progressTime.Load())) < l.timeout
 		for index, response := range responses {
 			switch {
 			case response.Outcome == request.Applied:
@@ -123,6 +128,8 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 }
 
 func (l *lane) submitBatch(ctx context.Context, batch []numberedRecord) []*onelogv1.Response {
+	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	defer cancel()
 	responses := make([]*onelogv1.Response, len(batch))
 	var pending sync.WaitGroup
 	pending.Add(len(batch))

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +23,8 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-const convergenceTimeout = 2 * time.Minute
+// timeoutFlagSupport caches, by binary and command, whether the command has --timeout. Released binaries lack some.
+var timeoutFlagSupport sync.Map
 
 // Cluster is a development cluster with its test.
 type Cluster struct {
@@ -46,37 +49,71 @@ func (c *Cluster) StartEmptyNodes(count int) *Cluster {
 	c.t.Helper()
 	empty := &Cluster{Cluster: c.Cluster, t: c.t}
 	for range count {
-		node, err := c.AddNode(c.t.Context())
+		node, err := c.AddNode(devtest.NewContext(c.t))
 		require.NoError(c.t, err)
 		empty.Endpoints = append(empty.Endpoints, node.ClientAddress)
 	}
 	return empty
 }
 
-// RunCommand runs onelog and returns its standard output and standard error.
+func (c *Cluster) getBinary() string { return cmp.Or(c.CommandBinary, c.GetNodes()[0].Command[0]) }
+
+// RunCommand runs onelog with its default timeout, and returns its standard output and standard error.
 func (c *Cluster) RunCommand(arguments ...string) (output, diagnostics string, err error) {
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(c.t.Context(), cmp.Or(c.CommandBinary, c.GetNodes()[0].Command[0]), arguments...)
+	command := exec.CommandContext(c.t.Context(), c.getBinary(), arguments...)
 	command.Env = append(os.Environ(), "ONELOG_ENDPOINTS="+strings.Join(c.Endpoints, ","))
 	command.Stdout, command.Stderr = &stdout, &stderr
 	err = command.Run()
 	return stdout.String(), stderr.String(), err
 }
 
-// RequireSuccess returns the standard output of a command that must succeed.
+// addTimeout makes timeout the default of the command's --timeout.
+func (c *Cluster) addTimeout(timeout time.Duration, arguments []string) []string {
+	key := [2]string{c.getBinary(), arguments[0]}
+	isSupported, found := timeoutFlagSupport.Load(key)
+	if !found {
+		help, _, err := c.RunCommand(arguments[0], "--help")
+		require.NoError(c.t, err)
+		isSupported = strings.Contains(help, " --timeout duration")
+		timeoutFlagSupport.Store(key, isSupported)
+	}
+	if !isSupported.(bool) {
+		return arguments
+	}
+	return slices.Insert(slices.Clone(arguments), 1, "--timeout="+timeout.String())
+}
+
+// RequireSuccess returns the standard output of a command that must succeed before the test's deadline.
 func (c *Cluster) RequireSuccess(arguments ...string) string {
 	c.t.Helper()
-	output, diagnostics, err := c.RunCommand(arguments...)
+	output, diagnostics, err := c.RunCommand(c.addTimeout(devtest.GetTimeout(c.t), arguments)...)
 	require.NoError(c.t, err, "onelog %v:\n%s%s", arguments, output, diagnostics)
 	return output
 }
 
-// RequireFailure returns the standard output of a command that must fail with message.
+// RequireFailure returns the standard output of a command that must fail with message. Unless
+// arguments has --timeout, the error must be permanent: the command retries until the test's deadline.
 func (c *Cluster) RequireFailure(message string, arguments ...string) string {
 	c.t.Helper()
-	output, diagnostics, err := c.RunCommand(arguments...)
+	output, diagnostics, err := c.RunCommand(c.addTimeout(devtest.GetTimeout(c.t), arguments)...)
 	require.Error(c.t, err, "onelog %v:\n%s%s", arguments, output, diagnostics)
 	require.Contains(c.t, diagnostics, message)
+	return output
+}
+
+// RequireTimeout returns the standard output of a command that must retry an error with message until
+// its timeout. Every run must fail. One that ends with another error, as during an election, is repeated.
+func (c *Cluster) RequireTimeout(message string, arguments ...string) (output string) {
+	c.t.Helper()
+	devtest.WaitUntil(c.t, fmt.Sprintf("onelog %v fails with %q", arguments, message), func() bool {
+		var diagnostics string
+		var err error
+		output, diagnostics, err = c.RunCommand(c.addTimeout(2*time.Second, arguments)...)
+		require.Error(c.t, err, "onelog %v:\n%s%s", arguments, output, diagnostics)
+		c.t.Log(diagnostics)
+		return strings.Contains(diagnostics, message)
+	})
 	return output
 }
 
@@ -96,7 +133,7 @@ func (c *Cluster) WaitUntil(description string, condition func(*cluster.Status) 
 		require.NoError(t, err)
 		require.True(t, condition(polled), "%+v", polled)
 		status = polled
-	}, convergenceTimeout, 50*time.Millisecond, "wait until %s", description)
+	}, devtest.GetTimeout(c.t), 50*time.Millisecond, "wait until %s", description)
 	return status
 }
 

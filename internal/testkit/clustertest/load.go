@@ -2,10 +2,8 @@ package clustertest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
-	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 const (
@@ -23,7 +21,7 @@ const (
 )
 
 // Load increments counters in the background, each from one goroutine, and
-// checks every reply. Any client error fails the test, unless the machine's own disk has caused it.
+// checks every reply. Any client error fails the test.
 type Load struct {
 	cluster *Cluster
 	client  *client.Client
@@ -35,7 +33,7 @@ type Load struct {
 // NewClient returns a client that is closed with the test.
 func (c *Cluster) NewClient() *client.Client {
 	c.t.Helper()
-	connected, err := client.New(c.t.Context(), client.Config{Endpoints: c.Endpoints})
+	connected, err := client.New(devtest.NewContext(c.t), client.Config{Endpoints: c.Endpoints})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = connected.Close() })
 	return connected
@@ -47,9 +45,10 @@ func getCounterKey(index int) string { return fmt.Sprint("counter/", index) }
 func (c *Cluster) StartLoad() *Load {
 	c.t.Helper()
 	load := &Load{cluster: c, client: c.NewClient()}
+	ctx := devtest.NewContext(c.t)
 	for writer := range writerCount {
 		load.group.Go(func() error {
-			err := load.runWriter(c.t.Context(), writer)
+			err := load.runWriter(ctx, writer)
 			load.stopped.Store(true)
 			return err
 		})
@@ -61,10 +60,6 @@ func (c *Cluster) StartLoad() *Load {
 func (l *Load) runWriter(ctx context.Context, writer int) error {
 	for index := writer; !l.stopped.Load(); index = (index + writerCount) % counterCount {
 		record, err := l.client.Increment(ctx, getCounterKey(index), 1)
-		for deadline := time.Now().Add(convergenceTimeout); l.isDueToSharedDisk(err) && time.Now().Before(deadline); {
-			time.Sleep(100 * time.Millisecond)
-			record, err = l.client.Increment(ctx, getCounterKey(index), 1)
-		}
 		if err != nil {
 			return fmt.Errorf("increment counter %d: %w", index, err)
 		}
@@ -76,22 +71,6 @@ func (l *Load) runWriter(ctx context.Context, writer int) error {
 		}
 	}
 	return nil
-}
-
-// isDueToSharedDisk reports whether err is the correct answer to a stall of the disk that all nodes share
-// with other tests. No test injects a stall into a majority of the replicas under a Load.
-func (l *Load) isDueToSharedDisk(err error) bool {
-	refusal, isRefusal := errors.AsType[*client.Error](err)
-	if !isRefusal || refusal.Reason != request.ReasonThrottled || !errors.Is(err, client.ErrNotApplied) {
-		return false
-	}
-	nodes, stalledCount := l.cluster.GetNodes(), 0
-	for _, node := range nodes {
-		if strings.Contains(node.ReadLogTail(1<<20), "the log is stalled") {
-			stalledCount++
-		}
-	}
-	return stalledCount > l.cluster.GetShape().ReplicaCount/2
 }
 
 // GetCounts returns the acknowledged increments of each counter.
@@ -130,9 +109,9 @@ func (l *Load) Stop() {
 // ReadCounts returns the stored value of each counter of a Load.
 func (c *Cluster) ReadCounts() []int64 {
 	c.t.Helper()
-	reader, counts := c.NewClient(), make([]int64, counterCount)
+	ctx, reader, counts := devtest.NewContext(c.t), c.NewClient(), make([]int64, counterCount)
 	for index := range counts {
-		record, err := reader.Get(c.t.Context(), getCounterKey(index))
+		record, err := reader.Get(ctx, getCounterKey(index))
 		require.NoError(c.t, err)
 		counts[index], err = strconv.ParseInt(string(record.Value), 10, 64)
 		require.NoError(c.t, err)

@@ -18,6 +18,9 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// clonePolicy ends the retries of a connection that a clone keeps refusing.
+var clonePolicy = cluster.RetryPolicy{Timeout: 3 * time.Second}
+
 // cloneResolver is the network as seen on a clone, where the names in clonedHosts
 // resolve to the clones of their machines.
 type cloneResolver struct {
@@ -36,10 +39,10 @@ func TestClone_WhoseHostNameResolvesToItselfLeadsNoCommandToTheOriginal(t *testi
 	runScenario(t, newOptions(), func(s *simulation, original *simNode, _ []*simNode) {
 		clone := s.startCopy(original, true, original.host)
 		time.Sleep(3 * time.Second)
-		_, err := cluster.Connect(s.ctx, s.adminDialer.Dial, []string{clone.getClientAddress()})
+		_, err := cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), s.adminDialer.Dial, []string{clone.getClientAddress()})
 		require.ErrorContains(s.t, err, "another process answers")
 		dialerOnClone := rpc.Dialer{Network: cloneResolver{s.adminDialer.Network, []string{original.host}}}
-		_, err = cluster.Connect(s.ctx, dialerOnClone.Dial, []string{original.getClientAddress()})
+		_, err = cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), dialerOnClone.Dial, []string{original.getClientAddress()})
 		require.ErrorContains(s.t, err, "no peer has accepted this node")
 	})
 }
@@ -64,7 +67,7 @@ func TestClone_OfTheOnlyNodeLeadsNoRequestToTheOriginal(t *testing.T) {
 
 				original.startProcess()
 				s.waitUntilHealthy()
-				_, err = cluster.Connect(s.ctx, s.adminDialer.Dial, []string{clone.getClientAddress()})
+				_, err = cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), s.adminDialer.Dial, []string{clone.getClientAddress()})
 				require.Error(s.t, err)
 				require.Equal(s.t, "original", s.readValue(key))
 			})
@@ -94,7 +97,7 @@ func TestClone_OfTwoMachinesHasNoEffectOnTheOriginalCluster(t *testing.T) {
 				endpoints := []string{clones[0].getClientAddress()}
 				_, err := discovery.Finder{Dial: s.adminDialer.Dial}.FindCluster(s.ctx, endpoints)
 				require.ErrorContains(s.t, err, "another process answers")
-				_, err = cluster.Connect(s.ctx, s.adminDialer.Dial, endpoints)
+				_, err = cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), s.adminDialer.Dial, endpoints)
 				require.ErrorContains(s.t, err, "another process answers")
 
 				// Each shard that an original leads would accept a forwarded write.

@@ -222,7 +222,9 @@ func (s *simulation) getEndpoints() []string {
 }
 
 func (s *simulation) initializeCluster() error {
-	_, err := cluster.Initialize(s.ctx, cluster.InitOptions{
+	ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+	defer cancel()
+	_, err := cluster.Initialize(ctx, cluster.InitOptions{
 		Addresses: s.getEndpoints(), ShardCount: s.options.shardCount, ReplicaCount: s.options.replicaCount, Dial: s.adminDialer.Dial,
 	})
 	return err
