@@ -14,8 +14,8 @@ const (
 	// A backlog is overload once it has grown or lingered in overloadWindowCount windows in a row, and
 	// is as many windows of work.
 	overloadWindowCount = 6
-	// slowdownMs must pass too, unless the arrivals have risen by half. The same arrivals were served before, and
-	// when a disk is slow, a commit takes as long for few requests as for many. See journal/overload-delay.md.
+	// slowdownMs must pass too if fewer requests finish than usually arrive, unless the arrivals have risen by half.
+	// When a disk is slow, a commit takes as long for few requests as for many. See journal/overload-delay.md.
 	slowdownMs = 3000
 	// minBacklogCount requests are no overload at any speed.
 	minBacklogCount = 32
@@ -121,7 +121,7 @@ func (l *Limiter) RecordResult(latencyMs int64) {
 	}
 }
 
-// UpdateLimit ends the window if it is long enough. A stall extends it. The
+// UpdateLimit ends the window if it is long enough. A stall extends it, and a long one restarts the detection. The
 // owner calls it several times per window, with monotonic milliseconds.
 func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
 	ended := l.current
@@ -129,16 +129,17 @@ func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
 	switch {
 	case ended.durationMs < windowMs:
 		return
-	case ended.finishedCount > 0:
-		if l.limit == 0 {
-			l.detectOverload(ended, requestCount)
-		} else {
-			l.continueOverload(ended, requestCount)
-		}
-	case requestCount > 0:
+	case ended.finishedCount == 0 && requestCount > 0:
 		return
-	default:
+	case ended.finishedCount == 0:
 		l.Restart(nowMs)
+	case ended.durationMs > overloadWindowCount*windowMs && l.limit == 0:
+		// A stall of the disks or of this process says nothing about the capacity or the usual arrivals.
+		l.growth, l.windowCount = window{}, 0
+	case l.limit == 0:
+		l.detectOverload(ended, requestCount)
+	default:
+		l.continueOverload(ended, requestCount)
 	}
 	l.windowStart, l.current = nowMs, window{}
 }
@@ -161,7 +162,8 @@ func (l *Limiter) detectOverload(ended window, requestCount int) {
 	l.windowCount = min(l.windowCount+1, overloadWindowCount)
 	// Requests that timed out, or that a fixed limit has refused, are missing from requestCount.
 	backlogCount := max(requestCount, l.growth.getExcessCount())
-	isLasting := l.windowCount == overloadWindowCount && (l.growth.durationMs >= slowdownMs || l.growth.isSurgeOver(l.usual))
+	isSlowdown := !l.growth.isSurgeOver(l.usual) && l.growth.getFinishedIn(l.usual.durationMs) < float64(l.usual.arrivalCount)
+	isLasting := l.windowCount == overloadWindowCount && (!isSlowdown || l.growth.durationMs >= slowdownMs)
 	if isLasting && l.growth.isLongBacklog(backlogCount) {
 		l.meanCount = l.growth.getFinishedIn(l.baseLatencyMs + queueDelayMs)
 		l.limit = computeLimit(l.meanCount)

@@ -179,6 +179,25 @@ func TestLimiter_RefusesNothingAfterStallOrShortSlowdown(t *testing.T) {
 	}
 }
 
+// The server is slow for a second after the stall, as during the elections and flushes that follow one.
+func TestLimiter_DoesNotCountAStallTowardALastingSlowdown(t *testing.T) {
+	for _, stallMs := range []int{2000, 3000, 6000, 14_000, 20_000} {
+		for _, isFrozen := range []bool{false, true} {
+			m := newQueueModel(20)
+			m.runFor(5000)
+			if m.speedPercent = 0; isFrozen {
+				m.now += int64(stallMs)
+			} else {
+				m.runFor(stallMs)
+			}
+			m.speedPercent = 5
+			refusedCount := m.runFor(1000).refusedCount
+			m.speedPercent = 100
+			require.Zero(t, refusedCount+m.runFor(10_000).refusedCount, "stall of %d ms, frozen: %t", stallMs, isFrozen)
+		}
+	}
+}
+
 func TestLimiter_RefusesNothingWhileCommitsAreSlow(t *testing.T) {
 	m := newQueueModel(20, 5, 1)
 	m.runFor(1000)
