@@ -36,8 +36,8 @@ const (
 // GetReasonCode returns the error code that goes with reason.
 func GetReasonCode(reason onelogv1.RefusalReason) onelogv1.ErrorCode {
 	switch reason {
-	case ReasonShardLimit, ReasonShardBacklog, ReasonWorkerLimit, ReasonScanLimit, ReasonThrottled,
-		ReasonFlushRate, ReasonSessionLimit, ReasonNodeMemory, ReasonClientMemory, ReasonClientBacklog, ReasonAbandoned:
+	case ReasonShardLimit, ReasonShardBacklog, ReasonWorkerLimit, ReasonScanLimit, ReasonFlushRate,
+		ReasonSessionLimit, ReasonNodeMemory, ReasonClientMemory, ReasonClientBacklog, ReasonAbandoned:
 		return onelogv1.ErrorCode_ERROR_CODE_OVERLOADED
 	default:
 		return onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE

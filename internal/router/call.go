@@ -30,6 +30,7 @@ const (
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 80 * time.Millisecond
 	maxOverloadRetryCount = 5
+	maxOverloadRetryDelay = minRetryDelay << maxOverloadRetryCount
 
 	// A retry after a refusal for overload costs retryCost, and a successful
 	// request earns 1. Such retries therefore add at most 10% to the load.

@@ -242,8 +242,11 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.getLimiter(c.isRead).GetLimit() != 0 || !r.retryBudget.takeRetry()) {
 			return false
 		}
-		c.retryAt = now + getBackoff(c.overloadCount, minRetryDelay<<maxOverloadRetryCount)
+		c.retryAt = now + getBackoff(c.overloadCount, maxOverloadRetryDelay)
 		c.overloadCount++
+	case response.Error.Reason == request.ReasonThrottled:
+		// The source still leads and serves reads. It has taken no write for a second, so a short backoff would only add load.
+		c.retryAt = now + getBackoff(maxOverloadRetryCount, maxOverloadRetryDelay)
 	default:
 		s.handleRefusal(c, source, response.Error.LeaderNodeId)
 		if c.failureCount >= immediateRetryCount {

@@ -33,9 +33,9 @@ func TestHTTP_NamesRefusalReasonAndCountsOnlyThoseOfServer(t *testing.T) {
 			require.NoError(t, json.NewDecoder(response.Body).Decode(&reply))
 			return reply
 		}
-		refuseEveryRequest(c, request.ReasonThrottled)
-		require.Equal(t, jsonapi.Error{Code: "overloaded", Reason: "throttled", Message: "mock refusal", Outcome: "not_applied"}, fetchError())
-		require.Zero(t, c.Nodes[1].RefusalCounts[request.ReasonThrottled].Load())
+		refuseEveryRequest(c, request.ReasonWorkerLimit)
+		require.Equal(t, jsonapi.Error{Code: "overloaded", Reason: "worker_limit", Message: "mock refusal", Outcome: "not_applied"}, fetchError())
+		require.Zero(t, c.Nodes[1].RefusalCounts[request.ReasonWorkerLimit].Load())
 
 		c.Topology.Store(nil)
 		require.Equal(t, "not_joined", fetchError().Reason)
@@ -45,8 +45,9 @@ func TestHTTP_NamesRefusalReasonAndCountsOnlyThoseOfServer(t *testing.T) {
 
 func TestClient_KeepsRefusalReasonAfterItsRetries(t *testing.T) {
 	for reason, expectedCode := range map[onelogv1.RefusalReason]onelogv1.ErrorCode{
-		request.ReasonThrottled:  onelogv1.ErrorCode_ERROR_CODE_OVERLOADED,
-		request.ReasonNoMajority: onelogv1.ErrorCode_ERROR_CODE_TIMEOUT,
+		request.ReasonWorkerLimit: onelogv1.ErrorCode_ERROR_CODE_OVERLOADED,
+		request.ReasonThrottled:   onelogv1.ErrorCode_ERROR_CODE_TIMEOUT,
+		request.ReasonNoMajority:  onelogv1.ErrorCode_ERROR_CODE_TIMEOUT,
 	} {
 		runTest(t, func(t *testing.T, c *servertest.Cluster) {
 			store := c.NewClient(client.Config{})

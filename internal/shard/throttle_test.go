@@ -31,7 +31,7 @@ func TestLeader_CommitsWritesInFlightAndRefusesLaterOnesWhenMajorityIsThrottled(
 		g.runUntilIdle(connectAll)
 	}
 	failure := g.requireResponse(request.NotApplied).Error
-	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
+	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, failure.Code)
 	require.Equal(t, request.ReasonThrottled, failure.Reason)
 	g.submitOperation("refused at once")
 	g.requireResponse(request.NotApplied)
