@@ -26,14 +26,17 @@ const (
 	CheckErrors       = "only_transient_errors"
 )
 
-// maxExampleCount bounds the descriptions and visualizations of each check.
-const maxExampleCount = 5
+const (
+	// maxExampleCount bounds the descriptions and visualizations of each check.
+	maxExampleCount     = 5
+	defaultMaxStepCount = 50_000_000
+)
 
 // CheckOptions configures Check.
 type CheckOptions struct {
-	// Timeout limits the linearizability check of one partition key. Reaching
-	// it is a violation. The default is one minute.
-	Timeout time.Duration
+	// MaxStepCount limits the model steps in the linearizability check of one partition key.
+	// Exceeding it is a violation. Unlike a timeout, it gives the same verdict on every host.
+	MaxStepCount int
 	// ClockTolerance is the allowed error of an expiry. The default is 500 ms.
 	ClockTolerance time.Duration
 	// MaxStaleAge is the allowed age of a stale read. The default is 10 s.
@@ -94,10 +97,9 @@ type checker struct {
 }
 
 // Check runs every check on the history of a Workload. The error concerns only
-// the output files; the report is always valid. Options.Timeout needs real
-// time, so call Check outside a synctest bubble.
+// the output files; the report is always valid.
 func Check(calls History, options CheckOptions) (*Report, error) {
-	options.Timeout = cmp.Or(options.Timeout, time.Minute)
+	options.MaxStepCount = cmp.Or(options.MaxStepCount, defaultMaxStepCount)
 	options.ClockTolerance = cmp.Or(options.ClockTolerance, 500*time.Millisecond)
 	options.MaxStaleAge = cmp.Or(options.MaxStaleAge, 10*time.Second)
 	c := &checker{options: options, outputs: map[string][]byte{}}
@@ -155,10 +157,18 @@ func countOutcomes(calls History) *Report {
 func (c *checker) checkLinearizability(calls History, result *CheckResult) {
 	model, operations, partitionKey := newModel(), convertCalls(calls), calls[0].GetPartitionKey()
 	result.CheckedCount += len(operations)
-	switch verdict, details := porcupine.CheckOperationsVerbose(model, operations, c.options.Timeout); verdict {
-	case porcupine.Ok:
-	case porcupine.Unknown:
-		result.addViolation("partition %s: the check of %d calls exceeded its timeout of %v", partitionKey, len(operations), c.options.Timeout)
+	// Beyond the limit every step fails, which ends the search.
+	boundedModel, stepCount := model, 0
+	boundedModel.Step = func(state, input, output any) (bool, any) {
+		if stepCount++; stepCount > c.options.MaxStepCount {
+			return false, state
+		}
+		return model.Step(state, input, output)
+	}
+	switch verdict, details := porcupine.CheckOperationsVerbose(boundedModel, operations, 0); {
+	case verdict == porcupine.Ok:
+	case stepCount > c.options.MaxStepCount:
+		result.addViolation("partition %s: the check of %d calls exceeded its limit of %d steps", partitionKey, len(operations), c.options.MaxStepCount)
 	default:
 		result.addViolation("partition %s is not linearizable; first call outside the longest valid order: %s",
 			partitionKey, describeFirstUnordered(operations, details))

@@ -193,7 +193,7 @@ func TestCheck_DetectsEachDefect(t *testing.T) {
 	}
 }
 
-func TestCheck_ReportsTimeoutAsViolation(t *testing.T) {
+func TestCheck_ReportsExceededStepLimitAsViolation(t *testing.T) {
 	// No order of the unknown increments explains the read, and there are 2^40 subsets.
 	target, random := &partition{name: "a"}, rand.New(rand.NewPCG(1, 1))
 	read := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED, Results: []*onelogv1.Result{{Version: 1}}}
@@ -204,8 +204,8 @@ func TestCheck_ReportsTimeoutAsViolation(t *testing.T) {
 			Attempts: []Attempt{{0, 1, newFailure(onelogv1.Outcome_OUTCOME_UNKNOWN, onelogv1.ErrorCode_ERROR_CODE_TIMEOUT)}},
 		})
 	}
-	report, err := Check(calls, CheckOptions{Timeout: 10 * time.Millisecond})
+	report, err := Check(calls, CheckOptions{MaxStepCount: 10_000})
 	require.NoError(t, err)
 	require.Equal(t, 1, report.ViolationCount)
-	require.Contains(t, report.String(), "exceeded its timeout")
+	require.Contains(t, report.String(), "exceeded its limit of 10000 steps")
 }
