@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -38,11 +40,11 @@ type Options struct {
 	// Seed selects the requests and is part of every key, so two runs on one
 	// cluster need different seeds.
 	Seed uint64
-	// Duration is the time after which no further fault starts.
+	// Duration is the time after which no further fault starts. The first one always does.
 	Duration time.Duration
 	// Rate is the upper bound of recorded operations per second.
 	Rate int
-	// RecoveryTimeout bounds each wait for a healthy cluster. Reaching it is a violation.
+	// RecoveryTimeout bounds each wait for a healthy cluster, excluding stalls of this host. Reaching it is a violation.
 	RecoveryTimeout time.Duration
 	// OutputDirectory receives the history and visualizations after a violation.
 	OutputDirectory string
@@ -89,11 +91,21 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 		return nil, err
 	}
 	defer o.closeConnections()
+	syncFile, err := os.Create(filepath.Join(shape.DataDirectory, "sync-probe"))
+	if err != nil {
+		return nil, err
+	}
+	defer syncFile.Close()
+	o.host.syncDisk = func() {
+		// Only the duration matters: the nodes report a failing disk.
+		_, _ = syncFile.WriteAt([]byte{0}, 0)
+		_ = syncFile.Sync()
+	}
 
 	faults, faultCounts := &injector{o, nodes, network, map[uint32]uint64{}}, map[Kind]int{}
 	err = faults.checkRecovery(ctx, Fault{})
 	for fault := range schedule {
-		if err != nil || o.workload.GetElapsedTime() >= options.Duration {
+		if err != nil || len(faultCounts) > 0 && o.workload.GetElapsedTime() >= options.Duration {
 			break
 		}
 		fmt.Fprintf(options.Progress, "%6.1fs %v\n", o.workload.GetElapsedTime().Seconds(), fault)
@@ -102,7 +114,7 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 		o.results.recordResult(checkProcesses, nodes.CheckProcesses())
 	}
 	if err != nil && !errors.Is(err, errViolation) {
-		// A node that fails a status call or a graceful stop is a finding too.
+		// A node that fails a restart or a graceful stop is a finding too.
 		o.results.recordResult(checkProgress, err)
 	}
 	report, err := o.finishRun(ctx, options)

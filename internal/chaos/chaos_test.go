@@ -44,7 +44,7 @@ func newOptions(t *testing.T) Options {
 func runCommand(t *testing.T, temporaryDirectory string, arguments ...string) (report Report, diagnostics string, err error) {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), devtest.BuildBinary(t), append([]string{"chaos", "--json"}, arguments...)...)
+	command := exec.CommandContext(devtest.NewContext(t), devtest.BuildBinary(t), append([]string{"chaos", "--json"}, arguments...)...)
 	command.Dir, command.Env = temporaryDirectory, append(os.Environ(), "TMPDIR="+temporaryDirectory)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err = command.Run(); stdout.Len() > 0 {
@@ -56,7 +56,7 @@ func runCommand(t *testing.T, temporaryDirectory string, arguments ...string) (r
 func TestRun_KeepsEveryPromiseUnderEveryKindOfFault(t *testing.T) {
 	t.Parallel()
 	shape := devcluster.Options{Binary: devtest.BuildBinary(t), DataDirectory: t.TempDir(), NodeCount: ReplicaCount, ShardCount: 4}
-	report, err := Run(t.Context(), newOptions(t), shape, takeRound(1))
+	report, err := Run(devtest.NewContext(t), newOptions(t), shape, takeRound(1))
 	require.NoError(t, err)
 	require.Zero(t, report.ViolationCount, "%v", report)
 	require.Len(t, report.FaultCounts, len(allKinds))
@@ -86,7 +86,7 @@ func TestRun_KeepsEveryPromiseUnderFaultsOfFollowers(t *testing.T) {
 		faults = append(faults, fault)
 	}
 	shape := devcluster.Options{Binary: devtest.BuildBinary(t), DataDirectory: t.TempDir(), NodeCount: ReplicaCount, ShardCount: 4}
-	report, err := Run(t.Context(), newOptions(t), shape, slices.Values(faults))
+	report, err := Run(devtest.NewContext(t), newOptions(t), shape, slices.Values(faults))
 	require.NoError(t, err)
 	require.Zero(t, report.ViolationCount, "%v", report)
 	require.Len(t, report.FaultCounts, len(kinds))
@@ -140,21 +140,22 @@ func TestCommand_ChecksExistingClusterOverTLSAndFailsIfItStaysDegraded(t *testin
 func TestObserver_ReportsChangedCountersAndWritesVisualization(t *testing.T) {
 	t.Parallel()
 	nodes, options := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ShardCount: 1}), newOptions(t)
-	o, err := startObserver(t.Context(), options, nodes.GetDialer(), nodes.GetEndpoints())
+	ctx := devtest.NewContext(t)
+	o, err := startObserver(ctx, options, nodes.GetDialer(), nodes.GetEndpoints())
 	require.NoError(t, err)
 	defer o.closeConnections()
-	require.NoError(t, o.waitForRecovery(t.Context()))
+	require.NoError(t, o.waitForRecovery(ctx))
 	endOutage := o.beginOutage()
-	_, historyErr := o.clients[1].Increment(t.Context(), "{history-1-0-0}/record/counter/total", 1)
-	_, probeErr := o.clients[1].Put(t.Context(), o.probes.counters[0].key, []byte("-1000000"))
+	_, historyErr := o.clients[1].Increment(ctx, "{history-1-0-0}/record/counter/total", 1)
+	_, probeErr := o.clients[1].Put(ctx, o.probes.counters[0].key, []byte("-1000000"))
 	require.NoError(t, errors.Join(historyErr, probeErr))
 	for o.probes.counters[0].acknowledged.Load() >= 0 {
-		require.NoError(t, clock.Sleep(t.Context(), pollInterval))
+		require.NoError(t, clock.Sleep(ctx, pollInterval))
 	}
-	require.NoError(t, o.waitForRecovery(t.Context()))
+	require.NoError(t, o.waitForRecovery(ctx))
 	endOutage()
 
-	report, err := o.finishRun(t.Context(), options)
+	report, err := o.finishRun(ctx, options)
 	require.NoError(t, err)
 	var failedChecks []string
 	for _, promise := range report.Promises {

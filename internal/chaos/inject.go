@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/clock"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
@@ -59,7 +61,13 @@ func (i *injector) checkRecovery(ctx context.Context, fault Fault) error {
 	if err := i.waitForRecovery(ctx); err != nil {
 		return err
 	}
-	statuses, err := i.cluster.GetStatuses(ctx)
+	var statuses map[uint32]*nodev1.NodeStatus
+	if err := i.waitUntil(ctx, checkProgress, i.recoveryTimeout, func(ctx context.Context) (err error) {
+		statuses, err = i.cluster.GetStatuses(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
 	for nodeID, status := range statuses {
 		hasLostDisk := (fault.Kind == KindWipe || fault.Kind == KindRollBack) && slices.Contains(fault.NodeIDs, nodeID)
 		if expected, found := i.storeIDs[nodeID]; found && !hasLostDisk {
@@ -71,7 +79,7 @@ func (i *injector) checkRecovery(ctx context.Context, fault Fault) error {
 		}
 		i.storeIDs[nodeID] = status.Node.StoreId
 	}
-	return err
+	return nil
 }
 
 func applyToNodes(fault Fault, action func(nodeID uint32) error) error {
@@ -83,7 +91,7 @@ func (i *injector) holdFault(ctx context.Context, fault Fault) error {
 	if fault.Kind == KindKillMajority || fault.Kind == KindSplit {
 		defer i.beginOutage()()
 	}
-	return clock.Sleep(ctx, fault.Duration)
+	return i.host.sleepFor(ctx, fault.Duration)
 }
 
 func (i *injector) stopAndRejoin(ctx context.Context, fault Fault) error {
@@ -99,15 +107,15 @@ func (i *injector) stopAndRejoin(ctx context.Context, fault Fault) error {
 
 // rejoinNodes restarts stopped nodes whose disks are intact.
 func (i *injector) rejoinNodes(ctx context.Context, fault Fault) error {
-	startTime := time.Now()
-	if err := i.restartIsolated(ctx, fault); err != nil {
-		return err
-	}
-	return applyToNodes(fault, func(nodeID uint32) error {
-		return i.waitUntil(ctx, checkRejoin, rejoinTimeout-time.Since(startTime), func(ctx context.Context) error {
-			return i.cluster.CheckReadiness(ctx, nodeID)
+	// The waits start with the restart, because rejoinTimeout includes it.
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return i.restartIsolated(ctx, fault) })
+	group.Go(func() error {
+		return applyToNodes(fault, func(nodeID uint32) error {
+			return i.waitUntil(ctx, checkRejoin, rejoinTimeout, func(ctx context.Context) error { return i.cluster.CheckReadiness(ctx, nodeID) })
 		})
 	})
+	return group.Wait()
 }
 
 func (i *injector) restartIsolated(ctx context.Context, fault Fault) error {
@@ -122,7 +130,7 @@ func (i *injector) restartIsolated(ctx context.Context, fault Fault) error {
 		if err := i.cluster.Restart(nodeID); err != nil {
 			return err
 		}
-		return clock.Sleep(ctx, isolationDuration)
+		return i.host.sleepFor(ctx, isolationDuration)
 	})
 }
 
@@ -174,7 +182,7 @@ func (i *injector) copyDisks(ctx context.Context, fault Fault) error {
 	if err := i.rejoinNodes(ctx, fault); err != nil {
 		return err
 	}
-	return clock.Sleep(ctx, sightingDelay)
+	return i.host.sleepFor(ctx, sightingDelay)
 }
 
 func (i *injector) getDataDirectory(nodeID uint32) string {

@@ -35,6 +35,7 @@ var errViolation = errors.New("a check failed")
 // observer runs the load against a cluster and checks all that it sees.
 type observer struct {
 	recoveryTimeout time.Duration
+	host            hostClock
 	admin           *cluster.Client
 	clients         []*client.Client
 	nodes           map[uint32]*grpc.ClientConn
@@ -119,9 +120,9 @@ func (o *observer) beginOutage() (end func()) {
 }
 
 // waitUntil polls check until it returns nil, and records the result under
-// checkName. After timeout it returns errViolation.
+// checkName. After timeout on the host clock it returns errViolation.
 func (o *observer) waitUntil(ctx context.Context, checkName string, timeout time.Duration, check func(context.Context) error) error {
-	checkContext, cancel := context.WithTimeout(ctx, timeout)
+	checkContext, cancel := o.host.startTimeout(ctx, timeout)
 	defer cancel()
 	lastErr := clock.WaitUntil(checkContext, pollInterval, func() error { return check(checkContext) })
 	if lastErr == nil {
@@ -131,7 +132,7 @@ func (o *observer) waitUntil(ctx context.Context, checkName string, timeout time
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	o.results.recordResult(checkName, fmt.Errorf("timeout after %v: %w", timeout.Round(time.Second), lastErr))
+	o.results.recordResult(checkName, fmt.Errorf("timeout after %v: %w", timeout, lastErr))
 	return errViolation
 }
 
