@@ -45,7 +45,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	for worker := range batchWorkerCount {
 		group.Go(func() {
 			slots := make(chan struct{}, max(l.limitInFlight(batchInFlight, batchInFlightBytes)/batchWorkerCount, 1))
-			deadlines := deadlineSource{parent: ctx, timeout: batchTimeout}
+			deadlines := deadlineSource{parent: ctx, timeout: max(batchTimeout, l.Timeout)}
 			for index := worker; index < count && ctx.Err() == nil; index += batchWorkerCount {
 				item := getItem(index)
 				if item.request == nil {

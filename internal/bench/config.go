@@ -73,6 +73,8 @@ type Config struct {
 	Progress io.Writer
 
 	driverCount int
+	// isTimeSimulated must be set in a synctest bubble.
+	isTimeSimulated bool
 }
 
 // The defaults of Config.

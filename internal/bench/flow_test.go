@@ -2,6 +2,7 @@ package bench
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -91,15 +92,17 @@ func getLastKey(message *onelogv1.Request) string {
 }
 
 func TestServices_CountsEachStepFromThePreviousAnswer(t *testing.T) {
-	const readDelay = 100 * time.Millisecond
-	// One flow at a time, so that no write waits for the read of another flow.
-	report := runRequests(t, newMemoryStore(t), Config{Workload: "services", KeyCount: 10, MaxInFlight: 1}, 9, func(_ *memoryStore, r *onelogv1.Request) *onelogv1.Response {
-		if isRead(r) {
-			time.Sleep(readDelay)
-		}
-		return nil
+	synctest.Test(t, func(t *testing.T) {
+		const readDelay = 100 * time.Millisecond
+		// One flow at a time, so that no write waits for the read of another flow.
+		report := runRequests(t, newMemoryStore(t), Config{Workload: "services", KeyCount: 10, MaxInFlight: 1, isTimeSimulated: true}, 9, func(_ *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+			if isRead(r) {
+				time.Sleep(readDelay)
+			}
+			return nil
+		})
+		require.NoError(t, report.CheckVerified())
+		require.Less(t, report.WriteLatency.P50, report.ReadLatency.P50)
+		require.GreaterOrEqual(t, report.FlowLatency.Max, report.ReadLatency.P50)
 	})
-	require.NoError(t, report.CheckVerified())
-	require.Less(t, report.WriteLatency.P50, report.ReadLatency.P50)
-	require.GreaterOrEqual(t, report.FlowLatency.Max, report.ReadLatency.P50)
 }

@@ -13,8 +13,9 @@ const (
 	maxSleep = 10 * time.Millisecond
 	// maxBurstCount bounds the requests between two readings of the clock.
 	maxBurstCount = 256
-	// maxCatchUp bounds how long a late generator goes on after the end of the load.
-	maxCatchUp = 2 * time.Second
+	// maxCatchUpCount bounds the arrivals that a late generator sends after the end of the load, to about
+	// 2 s of work. A bound on their age would drop arrivals whenever the host stalls near the end.
+	maxCatchUpCount = 2 * generatorRate
 	// deadlineInterval is how long requests share one context.
 	deadlineInterval = 50 * time.Millisecond
 )
@@ -44,7 +45,7 @@ type generator struct {
 	random      *rand.Rand
 	ranks       zipf
 	kinds       []callKind
-	sleeper     *sleeper
+	sleeper     sleeper
 	deadlines   deadlineSource
 	stampSource uint64
 	driverIndex int
@@ -60,7 +61,7 @@ type generator struct {
 }
 
 func newGenerator(ctx context.Context, load *Load, index int) (*generator, error) {
-	sleeper, err := newSleeper()
+	sleeper, err := load.newSleeper()
 	return &generator{
 		load:        load,
 		random:      rand.New(rand.NewPCG(load.Seed, uint64(index))),
@@ -122,7 +123,7 @@ func (g *generator) followSchedule(rate float64) {
 		switch {
 		case next >= limit && isFinished:
 			return
-		case isFinished && float64(now)-next > float64(maxCatchUp):
+		case isFinished && (limit-next)/meanGap > maxCatchUpCount:
 			g.dropArrivals(droppedLate, next, limit, uint64(math.Ceil((limit-next)/meanGap)))
 			return
 		case next >= limit:

@@ -99,7 +99,7 @@ func BenchmarkGenerator(b *testing.B) {
 // BenchmarkSleeper reports by how much a sleep of 200 µs is late.
 func BenchmarkSleeper(b *testing.B) {
 	const duration = 200 * time.Microsecond
-	precise, err := newSleeper()
+	precise, err := newPreciseSleeper()
 	require.NoError(b, err)
 	defer precise.closeTimer()
 	for name, sleep := range map[string]func(time.Duration){"sleeper": precise.sleepFor, "time.Sleep": time.Sleep} {

@@ -2,9 +2,12 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +15,9 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
+
+// With these values, no request times out and no token expires in a test, whatever its real duration.
+const maxTimeout, longTokenTTL = 30 * time.Minute, 24 * time.Hour
 
 // runRequests saturates store until it has seen requestCount requests under fault.
 // The fault does not apply to the preload and to the final check.
@@ -22,17 +28,18 @@ func runRequests(t *testing.T, store *memoryStore, config Config, requestCount i
 
 func startRequests(t *testing.T, store *memoryStore, config Config, requestCount int, fault storeFault) *Load {
 	t.Helper()
-	if config.MaxInFlight == 0 {
-		config.MaxInFlight = 512
+	config.MaxInFlight, config.TokenTTL, config.Timeout = cmp.Or(config.MaxInFlight, 512), cmp.Or(config.TokenTTL, longTokenTTL), maxTimeout
+	if !config.isTimeSimulated {
+		// With one request in flight, the default would be a sleep of 100 µs for each.
+		config.SendInterval = time.Nanosecond
 	}
-	// With one request in flight, the default would be a sleep of 100 µs for each.
-	config.SendInterval = time.Nanosecond
 	load, err := Prepare(t.Context(), config, store.getTarget())
 	require.NoError(t, err)
 	t.Cleanup(load.Close)
 	finished := make(chan struct{})
 	store.setFault(func(store *memoryStore, request *onelogv1.Request) *onelogv1.Response {
 		if requestCount--; requestCount == 0 {
+			load.endLoad()
 			close(finished)
 		}
 		if requestCount < 0 || fault == nil {
@@ -201,23 +208,23 @@ func TestLoad_FailsVerificationWhenRepeatExecutesAgain(t *testing.T) {
 }
 
 func TestLoad_ChecksExpiryOfTokens(t *testing.T) {
-	t.Parallel()
 	for _, ignoresTTL := range []bool{false, true} {
-		store := newMemoryStore(t)
-		load := startRequests(t, store, Config{KeyCount: 10, TokenTTL: time.Millisecond}, 1000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
-			if r = r.CloneVT(); ignoresTTL {
-				r.Operations[0].TtlMs = 0
+		synctest.Test(t, func(t *testing.T) {
+			store := newMemoryStore(t)
+			load := startRequests(t, store, Config{KeyCount: 10, TokenTTL: time.Millisecond, isTimeSimulated: true}, 1000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+				if r = r.CloneVT(); ignoresTTL {
+					r.Operations[0].TtlMs = 0
+				}
+				return s.executeRequest(r)
+			})
+			time.Sleep(expiryMargin + 500*time.Millisecond)
+			if report := load.Finish(t.Context()); ignoresTTL {
+				require.ErrorContains(t, report.CheckVerified(), "expected expiry")
+			} else {
+				require.NoError(t, report.CheckVerified())
+				require.Positive(t, report.Verification.ExpiredTokenCount)
 			}
-			return s.executeRequest(r)
 		})
-		load.SetRate(0.001)
-		time.Sleep(expiryMargin + 500*time.Millisecond)
-		if report := load.Finish(t.Context()); ignoresTTL {
-			require.ErrorContains(t, report.CheckVerified(), "expected expiry")
-		} else {
-			require.NoError(t, report.CheckVerified())
-			require.Positive(t, report.Verification.ExpiredTokenCount)
-		}
 	}
 }
 
@@ -253,30 +260,59 @@ func checkErrorAccounting(t *testing.T, workload string) {
 }
 
 func TestRun_KeepsScheduleAndReportsDelayWhileStoreStalls(t *testing.T) {
-	const rate, stall = 2000, 300 * time.Millisecond
-	store := newMemoryStore(t)
-	var hasStalled bool
-	store.setFault(func(_ *memoryStore, r *onelogv1.Request) *onelogv1.Response {
-		if !hasStalled && hasKeyPart(r, "token") {
-			hasStalled = true
-			time.Sleep(stall)
-		}
-		return nil
-	})
-	report, err := Run(t.Context(), Config{KeyCount: 100, Rate: rate, Duration: time.Second, SubsetShards: []uint32{2}}, store.getTarget())
-	require.NoError(t, err)
-	require.NoError(t, report.CheckVerified())
-	// A closed loop would have one slow request. Here all arrivals in the stall are slow.
-	require.Greater(t, report.WriteLatency.P99, toMilliseconds(stall/2))
-	require.Positive(t, report.SubsetWriteLatency.Max)
-	require.GreaterOrEqual(t, report.LongestWriteGap.Milliseconds, toMilliseconds(stall/2))
+	synctest.Test(t, func(t *testing.T) {
+		const rate, stall = 2000, 300 * time.Millisecond
+		store := newMemoryStore(t)
+		var hasStalled bool
+		store.setFault(func(_ *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+			if !hasStalled && hasKeyPart(r, "token") {
+				hasStalled = true
+				time.Sleep(stall)
+			}
+			return nil
+		})
+		report, err := Run(t.Context(), Config{KeyCount: 100, Rate: rate, Duration: time.Second, SubsetShards: []uint32{2}, isTimeSimulated: true}, store.getTarget())
+		require.NoError(t, err)
+		require.NoError(t, report.CheckVerified())
+		// A closed loop would have one slow request. Here all arrivals in the stall are slow.
+		require.Greater(t, report.WriteLatency.P99, toMilliseconds(stall/2))
+		require.Positive(t, report.SubsetWriteLatency.Max)
+		require.GreaterOrEqual(t, report.LongestWriteGap.Milliseconds, toMilliseconds(stall/2))
 
-	encoded, err := json.Marshal(report)
-	require.NoError(t, err)
-	var fields map[string]json.RawMessage
-	require.NoError(t, json.Unmarshal(encoded, &fields))
-	for _, name := range []string{"writes_per_second", "reads_per_second", "write_latency_ms", "error_count", "condition_failed_count", "verified"} {
-		require.Contains(t, fields, name)
+		encoded, err := json.Marshal(report)
+		require.NoError(t, err)
+		var fields map[string]json.RawMessage
+		require.NoError(t, json.Unmarshal(encoded, &fields))
+		for _, name := range []string{"writes_per_second", "reads_per_second", "write_latency_ms", "error_count", "condition_failed_count", "verified"} {
+			require.Contains(t, fields, name)
+		}
+	})
+}
+
+// stallingDriver blocks the generator in its first request.
+type stallingDriver struct {
+	Driver
+	stall time.Duration
+}
+
+func (d *stallingDriver) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	time.Sleep(d.stall)
+	d.stall = 0
+	d.Driver.Submit(ctx, message, done)
+}
+
+func TestRun_DropsLateArrivalsOnlyBeyondTheCatchUpLimit(t *testing.T) {
+	for rate, isDropExpected := range map[float64]bool{2000: false, 2 * maxCatchUpCount: true} {
+		synctest.Test(t, func(t *testing.T) {
+			target := newMemoryStore(t).getTarget()
+			target.Drivers[0] = &stallingDriver{target.Setup, 6 * time.Second}
+			report, err := Run(t.Context(), Config{KeyCount: 100, Rate: rate, GeneratorCount: 1, Duration: time.Second, isTimeSimulated: true}, target)
+			require.NoError(t, err)
+			require.NoError(t, report.CheckVerified())
+			require.Equal(t, isDropExpected, report.ErrorCounts[droppedLate] > 0, "rate %v", rate)
+			require.Equal(t, report.ErrorCounts[droppedLate], report.ErrorCount)
+			require.Greater(t, report.WriteLatency.P50, toMilliseconds(5*time.Second))
+		})
 	}
 }
 

@@ -15,9 +15,9 @@ import (
 
 const (
 	monitorInterval = time.Second
-	// counterTimeout keeps a paused node from delaying a phase.
-	counterTimeout = time.Second
-	sectorSize     = 512
+	// defaultCounterTimeout keeps a paused node from delaying a phase.
+	defaultCounterTimeout = time.Second
+	sectorSize            = 512
 )
 
 // Server is one process of the store.
@@ -67,10 +67,11 @@ type processUsage struct {
 // Monitor measures server processes on this host, through Linux's /proc. It keeps
 // the last reading of a process that has exited, so totals survive restarts.
 type Monitor struct {
-	listServers func() []Server
-	processes   procfs.FS
-	devices     blockdevice.FS
-	device      uint64
+	listServers    func() []Server
+	processes      procfs.FS
+	devices        blockdevice.FS
+	device         uint64
+	counterTimeout time.Duration
 
 	mutex                  sync.Mutex
 	usages                 map[int]processUsage      // by PID
@@ -87,7 +88,7 @@ func NewMonitor(dataDirectory string, listServers func() []Server) (*Monitor, er
 		return nil, fmt.Errorf("monitor the servers in %s: %w", dataDirectory, err)
 	}
 	return &Monitor{
-		listServers: listServers, processes: processes, devices: devices,
+		listServers: listServers, processes: processes, devices: devices, counterTimeout: defaultCounterTimeout,
 		device: uint64(status.Dev), //nolint:unconvert // the type differs between platforms
 		usages: map[int]processUsage{}, counters: map[int]map[string]uint64{},
 	}, nil
@@ -125,7 +126,7 @@ func (m *Monitor) readProcesses() (isComplete bool) {
 
 // readCounters keeps the previous reading of a server that does not answer.
 func (m *Monitor) readCounters(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, counterTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.counterTimeout)
 	defer cancel()
 	var group sync.WaitGroup
 	for _, server := range m.listServers() {

@@ -7,25 +7,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sleeper sleeps with microsecond precision. An idle Go process rounds its timers
+// timerfdSleeper sleeps with microsecond precision. An idle Go process rounds its timers
 // up to a millisecond, which would dominate the latency at low rates. A timerfd
 // wakes the network poller on time, and unlike nanosleep it frees the processor
 // for the goroutine that sends the request.
-type sleeper struct {
+type timerfdSleeper struct {
 	descriptor int
 	file       *os.File
 	ticks      [8]byte
 }
 
-func newSleeper() (*sleeper, error) {
+func newPreciseSleeper() (sleeper, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	return &sleeper{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}, nil
+	return &timerfdSleeper{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}, nil
 }
 
-func (s *sleeper) sleepFor(duration time.Duration) {
+func (s *timerfdSleeper) sleepFor(duration time.Duration) {
 	if duration <= 0 {
 		return
 	}
@@ -38,4 +38,4 @@ func (s *sleeper) sleepFor(duration time.Duration) {
 	}
 }
 
-func (s *sleeper) closeTimer() { s.file.Close() }
+func (s *timerfdSleeper) closeTimer() { s.file.Close() }

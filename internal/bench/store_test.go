@@ -29,7 +29,8 @@ type storeFault func(store *memoryStore, request *onelogv1.Request) *onelogv1.Re
 type memoryStore struct {
 	queue chan func()
 
-	mutex sync.Mutex
+	// lock is a channel, so that simulated time advances while a fault sleeps with it held.
+	lock chan struct{}
 	// previous holds each key's record before its last write.
 	records, previous map[string]storedRecord
 	responses         map[string]*onelogv1.Response // by idempotency key
@@ -40,7 +41,7 @@ type memoryStore struct {
 func newMemoryStore(t *testing.T) *memoryStore {
 	store := &memoryStore{
 		queue: make(chan func(), 1<<16), records: map[string]storedRecord{}, previous: map[string]storedRecord{},
-		responses: map[string]*onelogv1.Response{},
+		responses: map[string]*onelogv1.Response{}, lock: make(chan struct{}, 1),
 	}
 	var group sync.WaitGroup
 	for range 4 {
@@ -62,23 +63,23 @@ func (s *memoryStore) getTarget() Target {
 }
 
 func (s *memoryStore) setFault(fault storeFault) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.lock <- struct{}{}
 	s.fault = fault
+	<-s.lock
 }
 
 func (s *memoryStore) Submit(_ context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
 	message = message.CloneVT()
 	s.queue <- func() {
 		var response *onelogv1.Response
-		s.mutex.Lock()
+		s.lock <- struct{}{}
 		if s.fault != nil {
 			response = s.fault(s, message)
 		}
 		if response == nil {
 			response = s.executeRequest(message)
 		}
-		s.mutex.Unlock()
+		<-s.lock
 		runtime.Gosched()
 		done(response)
 	}
