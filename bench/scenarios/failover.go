@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,7 +47,12 @@ func injectFaults(faults faultnode.Faults) fault {
 func failSyncs(r *run, nodeID uint32) func() {
 	undo := injectFaults(faultnode.Faults{FailSync: true})(r, nodeID)
 	return func() {
-		r.addCondition("exits_after_failed_sync", !r.nodes.IsRunning(nodeID))
+		r.addCondition("exits_after_failed_sync", r.retryStep(func(context.Context) error {
+			if r.nodes.IsRunning(nodeID) {
+				return fmt.Errorf("node %d is running, expected an exit", nodeID)
+			}
+			return nil
+		}) == nil)
 		r.Messages["end_of_log"] = r.nodes.GetNodes()[nodeID-1].ReadLogTail(300)
 		undo()
 		requireSuccess(r.nodes.Restart(nodeID))
@@ -157,7 +164,7 @@ func runFullDisk(r *run) {
 	r.runPhase(phaseBefore, r.baseline)
 	r.setAllFaults(faultnode.Faults{FillDisk: true})
 	r.runPhase(phaseFault, r.load.Duration)
-	problem := r.getTargetNodeStatus().Problem
+	problem := r.getNodeStatus(r.targetNodeID).Problem
 	r.beginPhase(phaseRecovery)
 	r.setAllFaults(faultnode.Faults{})
 	r.addFigure("recovery_seconds", r.waitBalanced())

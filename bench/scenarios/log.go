@@ -79,7 +79,7 @@ func runRestart(r *run) {
 	budget := r.getSizeFlag("--log-replay-budget")
 	var status *nodev1.NodeStatus
 	r.waitUntil("the replay budget is full", statusInterval, func() bool {
-		status = r.getTargetNodeStatus()
+		status = r.getNodeStatus(r.targetNodeID)
 		return float64(status.ReplayBytes) >= fullReplayShare*budget || slices.ContainsFunc(status.Replicas, (*nodev1.ReplicaStatus).GetThrottled)
 	})
 	r.beginPhase(phaseFault)
@@ -92,7 +92,7 @@ func runRestart(r *run) {
 	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.targetNodeID) == nil })
 	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), 10)
 	var replayedCount uint64
-	for _, replica := range r.getTargetNodeStatus().Replicas {
+	for _, replica := range r.getNodeStatus(r.targetNodeID).Replicas {
 		replayedCount += replica.ReplayedEntryCount
 	}
 	r.waitBalanced()

@@ -23,14 +23,15 @@ func TestRunScenario_VerifiesAnswersAndRecovers(t *testing.T) {
 			var o options
 			require.NoError(t, newFlagSet(&o).Parse([]string{
 				"--binary", devtest.BuildPackage(t, faultnode.MainPackage), "--shards=8", "--rate=300", "--keys=500",
-				"--warmup=100ms", "--baseline=1s", "--duration=2s", "--step-timeout=1m",
+				"--warmup=100ms", "--baseline=1s", "--duration=2s", "--timeout=30m", "--token-ttl=24h",
 			}))
+			o.stepTimeout = devtest.GetTimeout(t)
 			o.cluster.ServerArguments = []string{"--log-segment-size=1MiB"}
-			output, err := runScenario(t.Context(), scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })], o)
+			output, err := runScenario(devtest.NewContext(t), scenarios[slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })], o)
 			require.NoError(t, err)
 			require.True(t, output.Verified)
 			index := slices.IndexFunc(output.Targets, func(t target) bool { return t.Name == condition })
-			require.True(t, output.Targets[index].Met, "%+v", output.Targets[index])
+			require.True(t, output.Targets[index].Met, "%+v, errors: %v", output.Targets[index], output.Load.ErrorExamples)
 		})
 	}
 }

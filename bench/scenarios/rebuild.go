@@ -61,7 +61,7 @@ func newRebuild(damageDisk damage) func(*run) {
 		r.startLoad()
 		r.selectShardsNotLedBy(r.targetNodeID)
 		r.runPhase(phaseBefore, r.baseline)
-		storeID := r.getTargetNodeStatus().Node.StoreId
+		storeID := r.getNodeStatus(r.targetNodeID).Node.StoreId
 		r.beginPhase("damage")
 		damageDisk(r, r.getTargetNode().DataDirectory)
 		r.sleepFor(failoverTime)
@@ -71,7 +71,7 @@ func newRebuild(damageDisk damage) func(*run) {
 		r.measureRebuild(initialBytes)
 		r.beginPhase(phaseRecovery)
 		r.waitBalanced()
-		r.addCondition("store_replaced", r.getTargetNodeStatus().Node.StoreId != storeID)
+		r.addCondition("store_replaced", r.getNodeStatus(r.targetNodeID).Node.StoreId != storeID)
 		r.finishLoad()
 		r.addRebuildTargets()
 	}
@@ -143,7 +143,7 @@ func runLargeShard(r *run) {
 
 	placement := r.connection.Routing.Shards[large-1].NodeIds
 	getLeaderStatus := func() *nodev1.ReplicaStatus {
-		replicas := requireValue(r.nodes.GetNodeStatus(r.ctx, placement[0])).Replicas
+		replicas := r.getNodeStatus(placement[0]).Replicas
 		return replicas[slices.IndexFunc(replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == large })]
 	}
 	getVersion := func() uint64 { return getLeaderStatus().Membership.Version }

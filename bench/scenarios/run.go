@@ -189,10 +189,21 @@ func (r *run) waitUntil(description string, interval time.Duration, isDone func(
 	return time.Since(start).Seconds()
 }
 
+// retryStep repeats step until it succeeds, and returns its last error after the step timeout.
+func (r *run) retryStep(step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(r.ctx, r.stepTimeout)
+	defer cancel()
+	return clock.WaitUntil(ctx, statusInterval, func() error { return step(ctx) })
+}
+
 // collectStatus returns what "onelog status" shows.
-func (r *run) collectStatus() *cluster.Status {
+func (r *run) collectStatus() (status *cluster.Status) {
 	running := slices.DeleteFunc(r.nodes.GetNodes(), func(node devcluster.Node) bool { return !r.nodes.IsRunning(node.ID) })
-	return requireValue(cluster.CollectStatus(r.ctx, r.nodes.GetDialer().Dial, devcluster.ListEndpoints(running)))
+	requireSuccess(r.retryStep(func(ctx context.Context) (err error) {
+		status, err = cluster.CollectStatus(ctx, r.nodes.GetDialer().Dial, devcluster.ListEndpoints(running))
+		return err
+	}))
+	return status
 }
 
 // waitHealthy waits until all replicas are in place and have caught up.
@@ -210,8 +221,12 @@ func (r *run) waitBalanced() float64 {
 
 func (r *run) getTargetNode() devcluster.Node { return r.nodes.GetNodes()[r.targetNodeID-1] }
 
-func (r *run) getTargetNodeStatus() *nodev1.NodeStatus {
-	return requireValue(r.nodes.GetNodeStatus(r.ctx, r.targetNodeID))
+func (r *run) getNodeStatus(nodeID uint32) (status *nodev1.NodeStatus) {
+	requireSuccess(r.retryStep(func(ctx context.Context) (err error) {
+		status, err = r.nodes.GetNodeStatus(ctx, nodeID)
+		return err
+	}))
+	return status
 }
 
 func (r *run) setFaults(id uint32, faults faultnode.Faults) {
