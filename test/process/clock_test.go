@@ -33,25 +33,28 @@ func TestClockStep_RepeatsNoPaymentAndFailsNoClient(t *testing.T) {
 			})
 		})
 	}
-	writer, load := c.NewClient(), c.StartLoad()
+	ctx, writer, load := devtest.NewContext(t), c.NewClient(), c.StartLoad()
 	requirePayment := func(isTokenExpected bool) {
 		t.Helper()
-		record, err := writer.Increment(t.Context(), "{acct}/balance", 100, client.WithIdempotencyKey("payment"))
+		record, err := writer.Increment(ctx, "{acct}/balance", 100, client.WithIdempotencyKey("payment"))
 		require.NoError(t, err)
 		require.EqualValues(t, 100, record.Counter)
-		token, _ := writer.Get(t.Context(), "{acct}/token")
-		require.Equal(t, isTokenExpected, token.Version != 0)
-		_, err = writer.Increment(t.Context(), "{acct}/session", 1)
+		if _, err := writer.Get(ctx, "{acct}/token"); isTokenExpected {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, client.ErrNotFound)
+		}
+		_, err = writer.Increment(ctx, "{acct}/session", 1)
 		require.NoError(t, err)
 	}
-	_, err := writer.Put(t.Context(), "{acct}/token", nil, client.WithTTL(12*time.Hour))
+	_, err := writer.Put(ctx, "{acct}/token", nil, client.WithTTL(12*time.Hour))
 	require.NoError(t, err)
 	requirePayment(true)
 
 	setClocks(step, step, 1, 2, 3)
 	load.WaitForProgress()
 	requirePayment(true)
-	require.Contains(t, c.RequireSuccess("status"), "Node 3: its wall clock differs from cluster time by 25h0m0s")
+	waitForOutput(t, c, "Node 3: its wall clock differs from cluster time by 25h0m0s", "status")
 	c.RequireFailure("correct the wrong one first", "accept-clock")
 
 	for _, accepted := range []struct{ offset, ahead time.Duration }{{step, step}, {0, -step}} {

@@ -68,10 +68,10 @@ func (w *incrementWriter) repeatRequests(ctx context.Context, store *client.Clie
 func TestKill_OfTwoNodesAndThenAllKeepsSumsAndFirstResults(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 8, flushingArguments...)
-	store := c.NewClient()
+	ctx, store := devtest.NewContext(t), c.NewClient()
 	var writers [writerCount]incrementWriter
 	var isStopped atomic.Bool
-	load, loadContext := errgroup.WithContext(t.Context())
+	load, loadContext := errgroup.WithContext(ctx)
 	for index := range writers {
 		load.Go(func() (err error) {
 			for random := rand.New(rand.NewPCG(1, uint64(index))); err == nil && !isStopped.Load(); {
@@ -107,7 +107,7 @@ func TestKill_OfTwoNodesAndThenAllKeepsSumsAndFirstResults(t *testing.T) {
 	var retries errgroup.Group
 	expectedSums := map[string]int64{}
 	for index := range writers {
-		retries.Go(func() error { return writers[index].repeatRequests(t.Context(), store) })
+		retries.Go(func() error { return writers[index].repeatRequests(ctx, store) })
 		for _, message := range writers[index].requests {
 			expectedSums[string(message.Operations[0].Key)] += message.Operations[0].Delta
 		}
@@ -115,7 +115,7 @@ func TestKill_OfTwoNodesAndThenAllKeepsSumsAndFirstResults(t *testing.T) {
 	require.NoError(t, retries.Wait())
 	require.Len(t, expectedSums, counterCount)
 	for key, expected := range expectedSums {
-		record, err := store.Get(t.Context(), key)
+		record, err := store.Get(ctx, key)
 		require.NoError(t, err)
 		require.Equal(t, strconv.FormatInt(expected, 10), string(record.Value), key)
 	}

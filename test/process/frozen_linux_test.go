@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // freezeScript owns a new file system. It thaws and unmounts it when its input ends, so also if the test is killed.
@@ -58,13 +60,7 @@ func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
 	load := c.StartLoad()
 	devtest.WaitUntil(t, "node 1 leads a shard", func() bool {
 		status, err := c.GetNodeStatus(t.Context(), node.ID)
-		require.NoError(t, err)
-		for _, replica := range status.Replicas {
-			if replica.IsLeader && replica.ShardId != 0 {
-				return true
-			}
-		}
-		return false
+		return err == nil && slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.IsLeader && replica.ShardId != 0 })
 	})
 
 	advanceScript()

@@ -5,6 +5,8 @@ package process_test
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,8 +23,6 @@ import (
 
 const (
 	nodeCount = 5
-	// waitTimeout bounds waits that are expected to end much sooner.
-	waitTimeout = time.Minute
 
 	linearizable = onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	follower     = onelogv1.Consistency_CONSISTENCY_FOLLOWER
@@ -77,7 +77,36 @@ func (c *testCluster) restartIsolated(nodeID uint32) *nodev1.NodeStatus {
 	return c.waitForStatus(nodeID, isActive)
 }
 
-// sendToNode sends requests to one node, which does not forward them.
+// waitForOutput repeats a command, which must succeed every time, until its output matches pattern.
+func waitForOutput(t *testing.T, c *clustertest.Cluster, pattern string, arguments ...string) {
+	t.Helper()
+	devtest.WaitUntil(t, fmt.Sprintf("the output of onelog %v matches %q", arguments, pattern), func() bool {
+		return regexp.MustCompile(pattern).MatchString(c.RequireSuccess(arguments...))
+	})
+}
+
+// readFromNode returns the node's first responses to reads. It repeats them only after a failed connection.
+func (c *testCluster) readFromNode(nodeID uint32, reads ...*onelogv1.Request) (responses []*onelogv1.Response) {
+	c.t.Helper()
+	devtest.WaitUntil(c.t, fmt.Sprint("responses of node ", nodeID), func() bool {
+		responses = c.sendToNode(nodeID, devtest.GetTimeout(c.t), reads...)
+		return slices.ContainsFunc(responses, func(response *onelogv1.Response) bool {
+			return response.Outcome != request.Unknown || response.Error != nil
+		})
+	})
+	return responses
+}
+
+// waitForStaleValue waits until a stale read of key on the node returns expected.
+func (c *testCluster) waitForStaleValue(nodeID uint32, key, expected string) {
+	c.t.Helper()
+	devtest.WaitUntil(c.t, fmt.Sprintf("the value %q on node %d", expected, nodeID), func() bool {
+		results := c.readFromNode(nodeID, newGet(key, stale))[0].Results
+		return len(results) == 1 && string(results[0].Value) == expected
+	})
+}
+
+// sendToNode makes one attempt on one node, which does not forward the requests.
 func (c *testCluster) sendToNode(nodeID uint32, timeout time.Duration, requests ...*onelogv1.Request) []*onelogv1.Response {
 	c.t.Helper()
 	connection, err := c.GetDialer().Dial(c.GetNodes()[nodeID-1].ClientAddress)

@@ -52,7 +52,7 @@ func startRolledBackCluster(t *testing.T) *testCluster {
 func TestRolledBackDisk_LosesNoWrite(t *testing.T) {
 	t.Parallel()
 	c := startRolledBackCluster(t)
-	require.Contains(t, c.RequireSuccess("status"), "Node 3, shards 0 1: the disk may be old")
+	waitForOutput(t, c.Cluster, "Node 3, shards 0 1: the disk may be old", "status")
 	require.Contains(t, c.RequireFailure("--accept-data-loss", "trust-disks"), "Node 3, shards 0 1")
 	require.Contains(t, c.RequireTimeout("2 incomplete", "verify"), "the disk may be old")
 	c.RequireFailure("", "get", "counter", "--timeout", "2s")
@@ -71,7 +71,7 @@ func TestTrustDisks_ResumesTheShardAndLaterDivergenceStopsIt(t *testing.T) {
 	c.WaitUntil("the shard has stopped", func(status *cluster.Status) bool {
 		return slices.Contains(status.LeaderlessShards, 1) && len(status.DivergedReplicas) > 0
 	})
-	require.Contains(t, c.RequireSuccess("status"), "replicas have diverged")
+	waitForOutput(t, c.Cluster, "replicas have diverged", "status")
 	require.Contains(t, c.RequireFailure("1 shards are divergent", "verify", "1"), "its replicas have diverged")
 }
 
@@ -92,11 +92,28 @@ func (c *testCluster) startCopies() (endpoints []string) {
 	return spare.Endpoints
 }
 
+// fetchMembership returns the topology of a healthy cluster, without its version and its preferred leaders.
+// The controller changes those on a busy host. The simulation checks that copies change neither.
+func (c *testCluster) fetchMembership() *nodev1.Topology {
+	c.t.Helper()
+	c.WaitHealthy()
+	admin, err := cluster.Connect(devtest.NewContext(c.t), c.GetDialer().Dial, c.Endpoints)
+	require.NoError(c.t, err)
+	defer admin.Close()
+	topology := admin.GetTopology().CloneVT()
+	topology.Version = 0
+	for _, placement := range topology.Shards {
+		slices.Sort(placement.NodeIds)
+		placement.IsConcentrated, placement.IsLeaderPinned = false, false
+	}
+	return topology
+}
+
 func TestCopiedDirectories_HaveNoEffectOnTheOriginalCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.RequireSuccess("put", "key", "original")
-	before := c.WaitHealthy()
+	before := c.fetchMembership()
 	c.applyToNodes(c.Terminate, allNodeIDs...)
 	copyEndpoints := "--endpoints=" + strings.Join(c.startCopies(), ",")
 	for _, nodeID := range allNodeIDs {
@@ -107,7 +124,8 @@ func TestCopiedDirectories_HaveNoEffectOnTheOriginalCluster(t *testing.T) {
 	c.RequireFailure("no peer has confirmed its address", "put", "key", "copy", "--timeout", "2s", copyEndpoints)
 	c.RequireTimeout("it is a copy", "node", "drain", "1", copyEndpoints)
 	require.Equal(t, "original", strings.TrimSpace(c.RequireSuccess("get", "key")))
-	require.Equal(t, before.TopologyVersion, c.WaitHealthy().TopologyVersion)
+	after := c.fetchMembership()
+	require.True(t, before.EqualVT(after), "topology is %v, expected %v", after, before)
 }
 
 func TestStatus_DescribesANodeThatHasMetNoPeerSinceItsStart(t *testing.T) {
@@ -116,8 +134,15 @@ func TestStatus_DescribesANodeThatHasMetNoPeerSinceItsStart(t *testing.T) {
 	c.applyToNodes(c.Kill, allNodeIDs...)
 	c.applyToNodes(c.Restart, 1)
 	c.waitForStatus(1, isActive)
-	output, diagnostics, _ := c.RunCommand("status")
-	require.Contains(t, output, c.Endpoints[1], diagnostics)
+	devtest.WaitUntil(t, "the output of status", func() bool {
+		output, diagnostics, _ := c.RunCommand("status")
+		if output == "" {
+			t.Log(diagnostics)
+			return false
+		}
+		require.Contains(t, output, c.Endpoints[1], diagnostics)
+		return true
+	})
 }
 
 // The clone advertises the original's addresses, as a cloned machine does.

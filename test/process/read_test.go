@@ -27,7 +27,7 @@ func newReads(consistencies ...onelogv1.Consistency) (reads []*onelogv1.Request)
 func (c *testCluster) putValue(key, value string) {
 	c.t.Helper()
 	store := c.NewClient()
-	_, err := store.Put(c.t.Context(), key, []byte(value))
+	_, err := store.Put(devtest.NewContext(c.t), key, []byte(value))
 	require.NoError(c.t, err)
 }
 
@@ -35,10 +35,7 @@ func TestRestartedReplica_ServesNoReadBeforeCatchingUp(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.putValue(testedKey, "old")
-	devtest.WaitUntil(c.t, "the old value on node 1", func() bool {
-		results := c.sendToNode(1, waitTimeout, newGet(testedKey, stale))[0].Results
-		return len(results) == 1 && string(results[0].Value) == "old"
-	})
+	c.waitForStaleValue(1, testedKey, "old")
 	c.applyToNodes(c.Kill, 1)
 	// The backlog needs several appends, so the catch-up takes several round trips.
 	for range 8 {
@@ -48,13 +45,13 @@ func TestRestartedReplica_ServesNoReadBeforeCatchingUp(t *testing.T) {
 
 	require.False(t, c.restartIsolated(1).Ready)
 	require.Error(t, c.CheckReadiness(t.Context(), 1))
-	for _, response := range c.sendToNode(1, waitTimeout, newReads(linearizable, follower, stale)...) {
+	for _, response := range c.readFromNode(1, newReads(linearizable, follower, stale)...) {
 		require.Equal(t, request.NotApplied, response.Outcome, "%v", response)
 	}
 	c.network.BlockLinks(nil)
-	for deadline, answerCount := time.Now().Add(waitTimeout), 0; answerCount < 20; {
-		require.True(t, time.Now().Before(deadline), "node 1 answered %d reads", answerCount)
-		for _, response := range c.sendToNode(1, waitTimeout, newReads(linearizable, follower, stale)...) {
+	for ctx, answerCount := devtest.NewContext(t), 0; answerCount < 20; {
+		require.NoError(t, ctx.Err(), "node 1 answered %d reads", answerCount)
+		for _, response := range c.readFromNode(1, newReads(linearizable, follower, stale)...) {
 			if response.Outcome == request.Applied {
 				require.Equal(t, "new", string(response.Results[0].Value))
 				answerCount++
@@ -101,7 +98,7 @@ func TestTwoOfFiveReplicas_AnswerNeitherWritesNorLinearizableReads(t *testing.T)
 			if isKilled {
 				c.applyToNodes(c.Restart, majorityIDs[0])
 			}
-			record, err := c.NewClient().Get(t.Context(), testedKey)
+			record, err := c.NewClient().Get(devtest.NewContext(t), testedKey)
 			require.NoError(t, err)
 			require.Equal(t, "before", string(record.Value))
 			c.putValue(testedKey, "after")

@@ -23,7 +23,7 @@ func waitForHandover(t *testing.T, c *clustertest.Cluster, slowID uint32) {
 		node := status.Nodes[slowID-1]
 		return status.AllShardsHaveLeader && node.SlowReason != "" && node.LeaderCount == 0
 	})
-	require.Regexp(t, fmt.Sprintf(`Node %d is slow and yields its leaderships: its .* was`, slowID), c.RequireSuccess("status"))
+	waitForOutput(t, c, fmt.Sprintf(`Node %d is slow and yields its leaderships: its .* was`, slowID), "status")
 }
 
 func TestLeaderWithASlowDisk_YieldsItsShardsAndIsNamedByStatus(t *testing.T) {

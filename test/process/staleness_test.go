@@ -1,7 +1,6 @@
 package process_test
 
 import (
-	"io"
 	"net/http"
 	"net/url"
 	"testing"
@@ -21,14 +20,8 @@ func TestStaleRead_IsRefusedByIsolatedAndPausedNodesAfterTheBound(t *testing.T) 
 	const isolatedID, pausedID, healthyID = 1, 2, 3
 	c := startCluster(t, 1)
 	c.putValue(testedKey, "old")
-	waitForValue := func(nodeID uint32, expected string) {
-		devtest.WaitUntil(t, "a stale read of "+expected, func() bool {
-			results := c.sendToNode(nodeID, waitTimeout, newGet(testedKey, stale))[0].Results
-			return len(results) == 1 && string(results[0].Value) == expected
-		})
-	}
-	waitForValue(isolatedID, "old")
-	waitForValue(pausedID, "old")
+	c.waitForStaleValue(isolatedID, testedKey, "old")
+	c.waitForStaleValue(pausedID, testedKey, "old")
 	c.network.BlockLinks(chaos.ListLinks([]uint32{isolatedID}, allNodeIDs[1:]))
 	c.applyToNodes(c.Pause, pausedID)
 	c.putValue(testedKey, "new")
@@ -36,22 +29,19 @@ func TestStaleRead_IsRefusedByIsolatedAndPausedNodesAfterTheBound(t *testing.T) 
 	c.applyToNodes(c.Resume, pausedID)
 
 	for _, nodeID := range []uint32{pausedID, isolatedID} {
-		for _, response := range c.sendToNode(nodeID, waitTimeout, newReads(stale)...) {
+		for _, response := range c.readFromNode(nodeID, newReads(stale)...) {
 			if response.Outcome == request.Applied {
 				require.Equal(t, "new", string(response.Results[0].Value), "node %d", nodeID)
 			}
 		}
 	}
 	// HTTP forwards a refused read, and only the links between peers are blocked.
-	response, err := http.Get("http://" + c.GetNodes()[isolatedID-1].HTTPAddress + "/v1/kv/" + url.PathEscape(testedKey) + "?consistency=stale")
-	require.NoError(t, err)
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Equal(t, "new", string(body))
+	isolated := devtest.NewHTTPClient(c.GetNodes()[isolatedID-1].HTTPAddress, nil)
+	reply := isolated.RequireStatus(t, http.StatusOK, http.MethodGet, "/v1/kv/"+url.PathEscape(testedKey)+"?consistency=stale", "")
+	require.Equal(t, "new", reply.Body)
 
 	c.network.BlockLinks(nil)
 	for _, nodeID := range []uint32{isolatedID, pausedID, healthyID} {
-		waitForValue(nodeID, "new")
+		c.waitForStaleValue(nodeID, testedKey, "new")
 	}
 }

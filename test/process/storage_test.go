@@ -64,22 +64,19 @@ func TestEngine_WritesNoWALFileAndNoUnflushedValue(t *testing.T) {
 	c := startCluster(t, 1, flushingArguments...)
 	c.loadUntilFlushed()()
 	// A WAL would hold the value of a write that is applied and not yet flushed.
-	// A flush may cover the write by chance, so the loop continues until none did.
+	// A flush may cover the write by chance, and a new leader may log its retry, so the loop continues until neither happened.
 	var value []byte
 	devtest.WaitUntil(c.t, "a write that is not flushed", func() bool {
 		value = []byte(rand.Text())
-		_, err := c.NewClient().Put(t.Context(), "key", value)
-		require.NoError(t, err)
-		devtest.WaitUntil(c.t, "the write on node 1", func() bool {
-			response := c.sendToNode(1, waitTimeout, newGet("key", stale))[0]
-			return len(response.Results) == 1 && bytes.Equal(response.Results[0].Value, value)
-		})
+		term := c.waitForStatus(1, isActive).Replicas[1].Term
+		c.putValue("key", string(value))
+		c.waitForStaleValue(1, "key", string(value))
 		status := c.waitForStatus(1, isActive)
 		require.Contains(t, status.Counters, "engine_wal_bytes")
 		require.Zero(t, status.Counters["engine_wal_bytes"])
 		// A graceful stop syncs the log, and flushes nothing.
 		c.applyToNodes(c.Terminate, 1)
-		if c.inspectShards(1)[1].FlushedIndex == status.Replicas[1].FlushedIndex && status.Replicas[1].FlushedIndex < status.Replicas[1].AppliedIndex {
+		if replica := status.Replicas[1]; replica.Term == term && c.inspectShards(1)[1].FlushedIndex == replica.FlushedIndex && replica.FlushedIndex < replica.AppliedIndex {
 			return true
 		}
 		c.applyToNodes(c.Restart, 1)
