@@ -75,6 +75,7 @@ func runBench(command *cobra.Command, options benchOptions) error {
 	if options.connect.Client, err = options.client.getClientConfig(); err != nil {
 		return err
 	}
+	options.connect.Timeout = options.load.Timeout
 	connection, err := bench.Connect(command.Context(), options.connect)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,6 +42,8 @@ type ConnectOptions struct {
 	Interface string
 	// ClientCount is the number of separate Go clients, for the stream interface.
 	ClientCount int
+	// Timeout bounds each step of connecting, with its retries. 0 means DefaultTimeout.
+	Timeout time.Duration
 }
 
 // Connection is a Target for a OneLog cluster.
@@ -65,6 +68,7 @@ func Connect(ctx context.Context, options ConnectOptions) (*Connection, error) {
 		return nil, fmt.Errorf("client count is %d, but interface %s has no Go clients", options.ClientCount, options.Interface)
 	}
 	options.Client.MaxOutstandingBytes = cmp.Or(options.Client.MaxOutstandingBytes, maxOutstandingBytes)
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	c := &Connection{dialer: rpc.Dialer{Network: network.TCP{}, TLS: options.Client.TLS}}
 	c.nodes = cluster.NewConnections(c.dialer.Dial)
 	c.closers = append(c.closers, c.nodes.Close)
@@ -78,7 +82,9 @@ func Connect(ctx context.Context, options ConnectOptions) (*Connection, error) {
 func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions) (err error) {
 	finder := discovery.Finder{Dial: c.dialer.Dial, ClusterName: options.Client.ClusterName, ClusterID: options.Client.ClusterID}
 	budget := descriptorBudget{clientCount: options.ClientCount, limit: getDescriptorLimit(), fetchRouting: func(ctx context.Context) (*onelogv1.Routing, error) {
-		return finder.FindCluster(ctx, options.Client.Endpoints)
+		ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+		defer cancel()
+		return finder.WaitForCluster(ctx, options.Client.Endpoints)
 	}}
 	if c.Routing, err = budget.waitForRouting(ctx); err != nil {
 		return err
@@ -101,7 +107,7 @@ func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions)
 	case "unary":
 		execute, err = c.connectUnary()
 	case "http":
-		execute, err = c.connectHTTP(ctx, options.Client.Endpoints)
+		execute, err = c.connectHTTP(ctx, options)
 	case "forwarded":
 		c.connectForwarders()
 	default:
@@ -120,6 +126,8 @@ func (c *Connection) connectClients(ctx context.Context, options ConnectOptions)
 	group.SetLimit(connectConcurrency)
 	for index := range clients {
 		group.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+			defer cancel()
 			clients[index], err = client.New(ctx, options.Client)
 			return err
 		})

@@ -59,7 +59,7 @@ func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
 	require.NoError(t, err)
 	for _, name := range Interfaces {
 		t.Run(name, func(t *testing.T) {
-			options := ConnectOptions{Client: client.Config{Endpoints: cluster.GetEndpoints(), TLS: cluster.GetDialer().TLS}, Interface: name, ClientCount: 1}
+			options := ConnectOptions{Client: client.Config{Endpoints: cluster.GetEndpoints(), TLS: cluster.GetDialer().TLS}, Interface: name, ClientCount: 1, Timeout: maxTimeout}
 			if name == "stream" {
 				options.ClientCount = 3
 			}

@@ -21,11 +21,15 @@ import (
 )
 
 // connectHTTP needs the administrator role, to read the nodes' HTTP addresses.
-func (c *Connection) connectHTTP(ctx context.Context, endpoints []string) (Execute, error) {
-	topology, err := cluster.FetchTopology(ctx, c.nodes, endpoints)
+func (c *Connection) connectHTTP(ctx context.Context, options ConnectOptions) (Execute, error) {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	admin, err := cluster.Connect(ctx, c.dialer.Dial, options.Client.Endpoints)
 	if err != nil {
 		return nil, err
 	}
+	defer admin.Close()
+	topology := admin.GetTopology()
 	scheme := "http://"
 	if c.dialer.TLS != nil {
 		scheme = "https://"

@@ -24,9 +24,10 @@ import (
 const (
 	clientCount = 3
 	// Each group of a history.Workload has four workers.
-	groupCount   = 8
-	workerCount  = 4 * groupCount
-	pollInterval = 50 * time.Millisecond
+	groupCount     = 8
+	workerCount    = 4 * groupCount
+	pollInterval   = 50 * time.Millisecond
+	connectTimeout = time.Minute
 )
 
 // errViolation ends a schedule after a violation that is already recorded.
@@ -54,7 +55,9 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 		recoveryTimeout: options.RecoveryTimeout, nodes: map[uint32]*grpc.ClientConn{},
 		results: &resultSet{checks: map[string]history.CheckResult{}}, stopWorkload: func() {}, stopProbes: func() {},
 	}
-	if o.admin, err = cluster.Connect(ctx, dialer.Dial, endpoints); err != nil {
+	connectContext, cancel := o.host.startTimeout(ctx, connectTimeout)
+	defer cancel()
+	if o.admin, err = cluster.Connect(connectContext, dialer.Dial, endpoints); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -64,7 +67,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 	}()
 	config := history.Config{Seed: options.Seed, GroupCount: groupCount, MeanInterval: workerCount * time.Second / time.Duration(options.Rate)}
 	for range clientCount {
-		connected, err := client.New(ctx, client.Config{Endpoints: endpoints, TLS: dialer.TLS})
+		connected, err := client.New(connectContext, client.Config{Endpoints: endpoints, TLS: dialer.TLS})
 		if err != nil {
 			return nil, err
 		}

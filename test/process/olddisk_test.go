@@ -121,7 +121,7 @@ func TestCopiedDirectories_HaveNoEffectOnTheOriginalCluster(t *testing.T) {
 		c.waitForStatus(nodeID, isActive)
 	}
 	c.WaitHealthy()
-	c.RequireFailure("no peer has confirmed its address", "put", "key", "copy", "--timeout", "2s", copyEndpoints)
+	c.RequireTimeout("no peer has confirmed its address", "put", "key", "copy", copyEndpoints)
 	c.RequireTimeout("it is a copy", "node", "drain", "1", copyEndpoints)
 	require.Equal(t, "original", strings.TrimSpace(c.RequireSuccess("get", "key")))
 	after := c.fetchMembership()
