@@ -5,7 +5,7 @@ import { createGrpcTransport } from "@connectrpc/connect-node";
 import { Condition, KV, OperationType, Outcome } from "./generated/onelog/v1/kv_pb.js";
 
 const attemptTimeoutMs = 5000;
-const maxAttemptCount = 8;
+const maxBackoffMs = 1000;
 // The library reports a reset connection as Aborted, Canceled or Internal.
 const transientCodes = new Set([
   Code.Unavailable, Code.Unknown, Code.DeadlineExceeded, Code.ResourceExhausted, Code.Aborted, Code.Canceled, Code.Internal,
@@ -24,16 +24,17 @@ function buildAuthorization(account, paymentId, amount) {
   };
 }
 
-/** Tries the nodes in turn. The idempotency key of request makes every retry safe. */
-async function sendTransaction(clients, request) {
+/** Tries the nodes in turn for timeoutMs. The idempotency key of request makes every retry safe. */
+async function sendTransaction(clients, request, timeoutMs) {
+  const deadline = performance.now() + timeoutMs;
   for (let attemptIndex = 0; ; attemptIndex++) {
     try {
       return await clients[attemptIndex % clients.length].transact(request, { timeoutMs: attemptTimeoutMs });
     } catch (error) {
-      if (!transientCodes.has(error.code) || attemptIndex + 1 === maxAttemptCount) {
+      if (!transientCodes.has(error.code) || performance.now() >= deadline) {
         throw error;
       }
-      await setTimeout(50 * 2 ** attemptIndex);
+      await setTimeout(Math.min(50 * 2 ** attemptIndex, maxBackoffMs));
     }
   }
 }
@@ -45,7 +46,11 @@ async function runCommand(commandArguments) {
   }
   const endpoints = (process.env.ONELOG_ENDPOINTS ?? "127.0.0.1:7401").split(",");
   const clients = endpoints.map((endpoint) => createClient(KV, createGrpcTransport({ baseUrl: `http://${endpoint}` })));
-  const response = await sendTransaction(clients, buildAuthorization(account, paymentId, BigInt(amount)));
+  const timeoutMs = 1000 * Number(process.env.TIMEOUT_SECONDS ?? "30");
+  if (Number.isNaN(timeoutMs)) {
+    throw new Error(`TIMEOUT_SECONDS "${process.env.TIMEOUT_SECONDS}" is not a number`);
+  }
+  const response = await sendTransaction(clients, buildAuthorization(account, paymentId, BigInt(amount)), timeoutMs);
   if (response.outcome === Outcome.CONDITION_FAILED) {
     throw new Error(response.failedIndex === 0 ? "declined: the payment already exists" : "declined: insufficient funds");
   }

@@ -35,7 +35,11 @@ func runCommand(arguments []string) error {
 	if err != nil || amount <= 0 {
 		return fmt.Errorf("amount %q is not a positive integer", arguments[3])
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	timeout, err := time.ParseDuration(cmp.Or(os.Getenv("TIMEOUT_SECONDS"), "30") + "s")
+	if err != nil {
+		return fmt.Errorf("TIMEOUT_SECONDS is not a number: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	store, err := client.New(ctx, client.Config{Endpoints: strings.Split(cmp.Or(os.Getenv("ONELOG_ENDPOINTS"), "127.0.0.1:7401"), ",")})
 	if err != nil {

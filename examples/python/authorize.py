@@ -12,7 +12,7 @@ sys.path.insert(0, str(pathlib.Path(__file__).parent / "generated"))
 from onelog.v1 import kv_pb2, kv_pb2_grpc
 
 ATTEMPT_TIMEOUT_SECONDS = 5
-MAX_ATTEMPT_COUNT = 8
+MAX_BACKOFF_SECONDS = 1
 TRANSIENT_CODES = {
     grpc.StatusCode.UNAVAILABLE,
     grpc.StatusCode.UNKNOWN,
@@ -39,15 +39,20 @@ def build_authorization(account: str, payment_id: str, amount: int) -> kv_pb2.Tr
     )
 
 
-def send_transaction(stubs: list[kv_pb2_grpc.KVStub], request: kv_pb2.TransactRequest) -> kv_pb2.Response:
-    """Try the nodes in turn. The idempotency key of request makes every retry safe."""
-    for attempt_index in itertools.count():
+def send_transaction(
+    stubs: list[kv_pb2_grpc.KVStub], request: kv_pb2.TransactRequest, timeout_seconds: float
+) -> kv_pb2.Response:
+    """Try the nodes in turn for timeout_seconds. The idempotency key of request makes every retry safe."""
+    deadline = time.monotonic() + timeout_seconds
+    backoff_seconds = 0.05
+    for stub in itertools.cycle(stubs):
         try:
-            return stubs[attempt_index % len(stubs)].Transact(request, timeout=ATTEMPT_TIMEOUT_SECONDS)
+            return stub.Transact(request, timeout=ATTEMPT_TIMEOUT_SECONDS)
         except grpc.RpcError as error:
-            if error.code() not in TRANSIENT_CODES or attempt_index + 1 == MAX_ATTEMPT_COUNT:
+            if error.code() not in TRANSIENT_CODES or time.monotonic() >= deadline:
                 raise
-            time.sleep(0.05 * 2**attempt_index)
+            time.sleep(backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
 
 def run_command(arguments: list[str]) -> None:
@@ -55,8 +60,10 @@ def run_command(arguments: list[str]) -> None:
         sys.exit("usage: authorize.py ACCOUNT PAYMENT_ID AMOUNT, where AMOUNT is a positive integer")
     endpoints = os.environ.get("ONELOG_ENDPOINTS", "127.0.0.1:7401").split(",")
     stubs = [kv_pb2_grpc.KVStub(grpc.insecure_channel(endpoint)) for endpoint in endpoints]
+    timeout_seconds = float(os.environ.get("TIMEOUT_SECONDS", "30"))
+    request = build_authorization(arguments[0], arguments[1], int(arguments[2]))
     try:
-        response = send_transaction(stubs, build_authorization(arguments[0], arguments[1], int(arguments[2])))
+        response = send_transaction(stubs, request, timeout_seconds)
     except grpc.RpcError as error:
         sys.exit(f"{error.code().name}: {error.details()}")
     if response.outcome == kv_pb2.OUTCOME_CONDITION_FAILED:

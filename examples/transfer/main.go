@@ -33,7 +33,11 @@ func runCommand(arguments []string, crashStep uint) error {
 	if !isSend && !isRecovery || crashStep > uint(len(steps)) {
 		return errors.New("usage: transfer [-crash-after 1|2|3] send SOURCE DESTINATION TRANSFER_ID AMOUNT, or transfer recover SOURCE")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	timeout, err := time.ParseDuration(cmp.Or(os.Getenv("TIMEOUT_SECONDS"), "30") + "s")
+	if err != nil {
+		return fmt.Errorf("TIMEOUT_SECONDS is not a number: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	store, err := client.New(ctx, client.Config{Endpoints: strings.Split(cmp.Or(os.Getenv("ONELOG_ENDPOINTS"), "127.0.0.1:7401"), ",")})
 	if err != nil {
