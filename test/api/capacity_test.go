@@ -21,17 +21,17 @@ import (
 
 func transactInChunks(t *testing.T, store *client.Client, operations []client.Operation) {
 	for chunk := range slices.Chunk(operations, request.MaxOperationCount) {
-		_, err := store.Transact(t.Context(), chunk)
+		_, err := store.Transact(devtest.NewContext(t), chunk)
 		require.NoError(t, err)
 	}
 }
 
 // scanHTTP returns the keys of all pages, and the number of empty pages before the last.
-func scanHTTP(t *testing.T, node httpNode, query string) (keys []string, emptyCount int) {
+func scanHTTP(t *testing.T, node devtest.HTTPClient, query string) (keys []string, emptyCount int) {
 	for startAfter := ""; ; {
 		var page jsonapi.Page
-		reply := node.requireStatus(t, 200, "GET", "/v1/scan?"+query+"&start_after="+url.QueryEscape(startAfter), "")
-		require.NoError(t, json.Unmarshal([]byte(reply.body), &page))
+		reply := node.RequireStatus(t, 200, "GET", "/v1/scan?"+query+"&start_after="+url.QueryEscape(startAfter), "")
+		require.NoError(t, json.Unmarshal([]byte(reply.Body), &page))
 		for _, record := range page.Records {
 			keys, startAfter = append(keys, *record.Key), *record.Key
 		}
@@ -71,19 +71,19 @@ func TestScan_ReturnsEveryRecordBetweenManyDeletedOnes(t *testing.T) {
 	transactInChunks(t, store, deletes)
 
 	var keys []string
-	for record, err := range store.Scan(t.Context(), "{a}/hold/") {
+	for record, err := range store.Scan(devtest.NewContext(t), "{a}/hold/") {
 		require.NoError(t, err)
 		keys = append(keys, record.Key)
 	}
 	require.Equal(t, expected, keys)
-	page, err := store.ScanPage(t.Context(), "{a}/hold/", expected[0], 1)
+	page, err := store.ScanPage(devtest.NewContext(t), "{a}/hold/", expected[0], 1)
 	require.NoError(t, err)
 	require.Equal(t, expected[1], page.Records[0].Key)
 
 	for _, node := range cluster.GetNodes() {
-		keys, _ := scanHTTP(t, newHTTPNode(node), "prefix={a}/hold/")
+		keys, _ := scanHTTP(t, newHTTPClient(node), "prefix={a}/hold/")
 		require.Equal(t, expected, keys)
-		keys, emptyCount := scanHTTP(t, newHTTPNode(node), "prefix={a}/hold/&allow_empty=true")
+		keys, emptyCount := scanHTTP(t, newHTTPClient(node), "prefix={a}/hold/&allow_empty=true")
 		require.Equal(t, expected, keys)
 		require.Positive(t, emptyCount)
 	}
@@ -97,7 +97,7 @@ func TestSession_AdmitsWritesAfterManyFailuresOnLargeValue(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	store, value := newClient(t, client.Config{Endpoints: cluster.GetEndpoints()}), bytes.Repeat([]byte("v"), request.MaxValueSize)
-	_, err := store.Put(t.Context(), "{a}/large", value)
+	_, err := store.Put(devtest.NewContext(t), "{a}/large", value)
 	require.NoError(t, err)
 	command := commandLine{environment: []string{"ONELOG_ENDPOINTS=" + strings.Join(cluster.GetEndpoints(), ",")}}
 	for range 40 {

@@ -3,7 +3,6 @@ package api_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -16,23 +15,26 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
+// maxClockError bounds the difference between cluster time and the wall clock.
+const maxClockError = 10 * time.Second
+
 func TestClient(t *testing.T) {
 	c := newClient(t, client.Config{Endpoints: startCluster(t).GetEndpoints()[:1]})
-	ctx := t.Context()
+	ctx := devtest.NewContext(t)
 
 	t.Run("Operations", func(t *testing.T) {
 		_, err := c.Get(ctx, "key")
 		require.ErrorIs(t, err, client.ErrNotFound)
+		earliestExpiry := time.Now().Add(time.Hour)
 		version, err := c.Put(ctx, "key", []byte("a"), client.IfAbsent(), client.WithTTL(time.Hour))
 		require.NoError(t, err)
 		record, err := c.Get(ctx, "key", client.WithConsistency(client.Follower))
 		require.NoError(t, err)
 		require.Equal(t, client.Record{Key: "key", Value: []byte("a"), Version: version, ExpiresAt: record.ExpiresAt}, record)
-		require.WithinDuration(t, time.Now().Add(time.Hour), record.ExpiresAt, 5*time.Minute)
+		require.WithinRange(t, record.ExpiresAt, earliestExpiry.Add(-maxClockError), time.Now().Add(time.Hour+maxClockError))
 
 		_, err = c.CompareAndSet(ctx, "key", []byte("x"), []byte("b"))
 		require.ErrorIs(t, err, client.ErrConditionFailed)
@@ -94,13 +96,8 @@ func TestClient(t *testing.T) {
 		var group errgroup.Group
 		for index := range count {
 			group.Go(func() error {
-				// These values exceed a small node's budgets, so a slow disk throttles the shard.
-				for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
-					_, err := c.Put(ctx, fmt.Sprintf("{s}/%d", index), value)
-					if refusal, _ := errors.AsType[*client.Error](err); refusal == nil || refusal.Reason != request.ReasonThrottled || time.Now().After(deadline) {
-						return err
-					}
-				}
+				_, err := c.Put(ctx, fmt.Sprintf("{s}/%d", index), value)
+				return err
 			})
 		}
 		require.NoError(t, group.Wait())
@@ -121,7 +118,7 @@ func TestClient_HasNoErrorsAndAppliesOnceThroughRestartsAndPauses(t *testing.T) 
 	c := newClient(t, client.Config{Endpoints: cluster.GetEndpoints()})
 	var counts [keyCount]atomic.Int64
 	var isStopped atomic.Bool
-	group, ctx := errgroup.WithContext(t.Context())
+	group, ctx := errgroup.WithContext(devtest.NewContext(t))
 	for index := range counts {
 		group.Go(func() error {
 			for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
@@ -148,42 +145,4 @@ func TestClient_HasNoErrorsAndAppliesOnceThroughRestartsAndPauses(t *testing.T) 
 	isStopped.Store(true)
 	require.NoError(t, group.Wait())
 	require.Positive(t, c.GetStats().RetryCount)
-}
-
-func TestHTTP_HasNoErrorsWithoutIdentityWhileOtherNodesRestartGracefully(t *testing.T) {
-	cluster := startCluster(t)
-	n := newHTTPNode(cluster.GetNodes()[0])
-	var isStopped atomic.Bool
-	var group errgroup.Group
-	for index := range 32 {
-		group.Go(func() error {
-			for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
-				if reply, err := n.trySend(t.Context(), "PUT", fmt.Sprint("/v1/kv/key", index), nil); err != nil || reply.status != 200 {
-					return fmt.Errorf("put of key %d: %q: %w", index, reply.body, err)
-				}
-			}
-			return nil
-		})
-	}
-	for id := uint32(2); id <= 4; id++ {
-		require.NoError(t, cluster.Terminate(id))
-		require.NoError(t, cluster.Restart(id))
-		devtest.WaitReady(t, cluster)
-	}
-	isStopped.Store(true)
-	require.NoError(t, group.Wait())
-}
-
-func TestHTTP_RefusesWritesAndLinearizableReadsWithoutQuorum(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
-	n := newHTTPNode(cluster.GetNodes()[0])
-	n.requireStatus(t, 200, "PUT", "/v1/kv/key", "a")
-	n.requireStatus(t, 200, "GET", "/v1/kv/key?consistency=follower", "")
-	require.NoError(t, cluster.Kill(2))
-	require.NoError(t, cluster.Kill(3))
-	n.requireStatus(t, 503, "GET", "/v1/kv/key?timeout=300ms", "")
-	reply, err := n.trySend(t.Context(), "PUT", "/v1/kv/other?timeout=300ms", nil)
-	require.NoError(t, err)
-	require.Contains(t, []int{503, 504}, reply.status)
-	require.Equal(t, "a", n.requireStatus(t, 200, "GET", "/v1/kv/key?consistency=stale", "").body)
 }

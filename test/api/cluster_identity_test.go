@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"context"
-	"net/http"
 	"strconv"
 	"testing"
 	"time"
@@ -11,8 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/network"
-	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -48,20 +46,17 @@ func TestClient_UsesOnlyOneCluster(t *testing.T) {
 			require.Contains(t, wrong.requireStatus(t, 1, arguments...).stderr, `belongs to cluster "second" (ID `+secondID+`), expected`)
 		}
 	}
-	httpNode{http.DefaultClient, "http://" + first.httpAddress}.requireStatus(t, 200, "GET", "/v1/kv/balance", "", "OneLog-Cluster-ID", firstID)
-	httpNode{http.DefaultClient, "http://" + second.httpAddress}.requireStatus(t, 421, "PUT", "/v1/kv/balance", "1", "OneLog-Cluster-ID", firstID)
-	connection, err := rpc.Dialer{Network: network.TCP{}}.Dial(second.clientAddress)
-	require.NoError(t, err)
-	defer connection.Close()
-	_, err = onelogv1.NewKVClient(connection).Put(metadata.AppendToOutgoingContext(t.Context(), "onelog-cluster-id", firstID), &onelogv1.PutRequest{Key: []byte("balance")})
+	first.newHTTPClient(nil).RequireStatus(t, 200, "GET", "/v1/kv/balance", "", "OneLog-Cluster-ID", firstID)
+	second.newHTTPClient(nil).RequireStatus(t, 421, "PUT", "/v1/kv/balance", "1", "OneLog-Cluster-ID", firstID)
+	_, err := onelogv1.NewKVClient(second.dialGRPC(t, nil)).Put(metadata.AppendToOutgoingContext(devtest.NewContext(t), "onelog-cluster-id", firstID), &onelogv1.PutRequest{Key: []byte("balance")})
 	require.ErrorContains(t, err, "belongs to cluster "+secondID)
 	c.requireStatus(t, 2, "get", "balance", "--endpoints", second.clientAddress)
 
 	// Another cluster of the same name takes over the address of a running client's node.
 	store := newClient(t, client.Config{Endpoints: []string{first.clientAddress}})
-	_, err = store.Get(t.Context(), "balance")
+	_, err = store.Get(devtest.NewContext(t), "balance")
 	require.NoError(t, err)
-	require.NoError(t, first.stop())
+	first.stopProcess(t)
 	first.dataDirectory = t.TempDir()
 	first.createCluster(t, "first")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -70,7 +65,7 @@ func TestClient_UsesOnlyOneCluster(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotApplied)
 	expectedID, err := strconv.ParseUint(firstID, 10, 64)
 	require.NoError(t, err)
-	_, err = client.New(t.Context(), client.Config{Endpoints: []string{first.clientAddress}, ClusterID: expectedID})
+	_, err = client.New(devtest.NewContext(t), client.Config{Endpoints: []string{first.clientAddress}, ClusterID: expectedID})
 	require.ErrorContains(t, err, "expected ID "+firstID)
 	c.requireStatus(t, 2, "get", "balance", "--endpoints", first.clientAddress)
 }

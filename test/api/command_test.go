@@ -78,7 +78,7 @@ func TestDataCommands(t *testing.T) {
 			"KEY EXPECTED VALUE":       {"cas", "bad", "a"},
 			"invalid JSON":             {"txn", "{"},
 			"no complete partition":    {"scan", "bad"},
-			"connect to the cluster":   {"put", "bad", "a", "--endpoints", devtest.ReserveAddresses(t)[0]},
+			"connect to the cluster":   {"put", "bad", "a", "--endpoints", devtest.ReserveAddresses(t)[0], "--timeout", "100ms"},
 		} {
 			result := c.requireStatus(t, 1, append(arguments, "--json")...)
 			require.Contains(t, result.stderr, message)

@@ -3,6 +3,8 @@ package api_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -14,8 +16,13 @@ import (
 
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
+
+// sessionLifetime is the longest that the Go client uses.
+const sessionLifetime = 55 * time.Minute
 
 func newIdempotency(key string) *onelogv1.Idempotency {
 	return &onelogv1.Idempotency{Key: []byte(key)}
@@ -43,12 +50,14 @@ func newRefusalCheck(t *testing.T, expected codes.Code, message string) func(*on
 func TestGRPC(t *testing.T) {
 	for index, address := range startCluster(t).GetEndpoints() {
 		// A generated client with the library's defaults, as in another language.
-		connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		plain, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
-		t.Cleanup(func() { connection.Close() })
+		t.Cleanup(func() { plain.Close() })
+		connection := devtest.RetryingConnection{ClientConnInterface: plain}
 		// Keys of one partition key reach its leader, followers and the other node.
 		prefix := fmt.Sprintf("{grpc}%d/", index)
 		t.Run("UnaryCalls", func(t *testing.T) { testUnaryCalls(t, onelogv1.NewKVClient(connection), prefix) })
+		t.Run("WritesWithoutIdentity", func(t *testing.T) { testWritesWithoutIdentity(t, connection, "{grpc}anonymous/"+prefix) })
 		t.Run("StandardServices", func(t *testing.T) { testStandardServices(t, connection) })
 		if index == 0 {
 			t.Run("BadInput", func(t *testing.T) { testBadUnaryInput(t, onelogv1.NewKVClient(connection)) })
@@ -57,7 +66,7 @@ func TestGRPC(t *testing.T) {
 }
 
 func testUnaryCalls(t *testing.T, stub onelogv1.KVClient, prefix string) {
-	ctx, key, counter := t.Context(), []byte(prefix+"key"), []byte(prefix+"counter")
+	ctx, key, counter := devtest.NewContext(t), []byte(prefix+"key"), []byte(prefix+"counter")
 	requireApplied, requireFailed := newOutcomeCheck(t, request.Applied), newOutcomeCheck(t, request.ConditionFailed)
 	require.Zero(t, requireApplied(stub.Get(ctx, &onelogv1.GetRequest{Key: key}))[0].Version)
 	version := requireApplied(stub.Put(ctx, &onelogv1.PutRequest{Key: key, Value: []byte("a")}))[0].Version
@@ -73,7 +82,7 @@ func testUnaryCalls(t *testing.T, stub onelogv1.KVClient, prefix string) {
 
 	routing, err := stub.GetRouting(ctx, &onelogv1.GetRoutingRequest{})
 	require.NoError(t, err)
-	session := &onelogv1.Session{ClientId: version, Sequence: 1, ExpiresAtMs: routing.ClusterTimeMs + 600_000}
+	session := &onelogv1.Session{ClientId: version, Sequence: 1, ExpiresAtMs: routing.ClusterTimeMs + uint64(sessionLifetime.Milliseconds())}
 	for range 2 {
 		require.EqualValues(t, 7, requireApplied(stub.Increment(ctx, &onelogv1.IncrementRequest{Key: counter, Delta: 7, Session: session}))[0].Counter)
 	}
@@ -91,8 +100,32 @@ func testUnaryCalls(t *testing.T, stub onelogv1.KVClient, prefix string) {
 	require.Equal(t, counter, results[0].Key)
 }
 
+// Each key gets one write without identity, so a late duplicate changes nothing.
+func testWritesWithoutIdentity(t *testing.T, connection devtest.RetryingConnection, prefix string) {
+	ctx, written, deleted := devtest.NewContext(t), []byte(prefix+"written"), []byte(prefix+"deleted")
+	stub, plain := onelogv1.NewKVClient(connection), onelogv1.NewKVClient(connection.ClientConnInterface)
+	requireApplied := newOutcomeCheck(t, request.Applied)
+	requireApplied(stub.Put(ctx, &onelogv1.PutRequest{Key: deleted}))
+	requireApplied(repeatCall(t, func() (*onelogv1.Response, error) {
+		return plain.Put(ctx, &onelogv1.PutRequest{Key: written, Value: []byte("a")})
+	}))
+	requireApplied(repeatCall(t, func() (*onelogv1.Response, error) { return plain.Delete(ctx, &onelogv1.DeleteRequest{Key: deleted}) }))
+	require.Equal(t, "a", string(requireApplied(stub.Get(ctx, &onelogv1.GetRequest{Key: written}))[0].Value))
+	require.Zero(t, requireApplied(stub.Get(ctx, &onelogv1.GetRequest{Key: deleted}))[0].Version)
+}
+
+// repeatCall returns the first result of call that is not a transient error.
+func repeatCall[Result any](t *testing.T, call func() (Result, error)) (result Result, err error) {
+	t.Helper()
+	devtest.WaitUntil(t, "a final result", func() bool {
+		result, err = call()
+		return !devtest.IsTransientError(err)
+	})
+	return result, err
+}
+
 func testBadUnaryInput(t *testing.T, stub onelogv1.KVClient) {
-	ctx, key := t.Context(), []byte("bad")
+	ctx, key := devtest.NewContext(t), []byte("bad")
 	version := newOutcomeCheck(t, request.Applied)(stub.Put(ctx, &onelogv1.PutRequest{Key: key, Value: []byte("text"), Idempotency: newIdempotency("1")}))[0].Version
 
 	newRefusalCheck(t, codes.InvalidArgument, "1025, which exceeds the limit of 1024")(stub.Get(ctx, &onelogv1.GetRequest{Key: make([]byte, 1025)}))
@@ -108,17 +141,22 @@ func testBadUnaryInput(t *testing.T, stub onelogv1.KVClient) {
 	require.Equal(t, version, newOutcomeCheck(t, request.Applied)(stub.Get(ctx, &onelogv1.GetRequest{Key: key}))[0].Version)
 }
 
-func testStandardServices(t *testing.T, connection *grpc.ClientConn) {
-	health, err := healthv1.NewHealthClient(connection).Check(t.Context(), &healthv1.HealthCheckRequest{})
+// TestHealth_FollowsReadiness checks the first replies.
+func testStandardServices(t *testing.T, connection grpc.ClientConnInterface) {
+	stub := healthv1.NewHealthClient(connection)
+	devtest.WaitUntil(t, "the status SERVING", func() bool {
+		health, err := stub.Check(devtest.NewContext(t), &healthv1.HealthCheckRequest{})
+		require.NoError(t, err)
+		return health.Status == healthv1.HealthCheckResponse_SERVING
+	})
+	watch, err := stub.Watch(devtest.NewContext(t), &healthv1.HealthCheckRequest{Service: "onelog.v1.KV"})
 	require.NoError(t, err)
-	require.Equal(t, healthv1.HealthCheckResponse_SERVING, health.Status)
-	watch, err := healthv1.NewHealthClient(connection).Watch(t.Context(), &healthv1.HealthCheckRequest{Service: "onelog.v1.KV"})
-	require.NoError(t, err)
-	health, err = watch.Recv()
-	require.NoError(t, err)
-	require.Equal(t, healthv1.HealthCheckResponse_SERVING, health.Status)
+	for health := new(healthv1.HealthCheckResponse); health.Status != healthv1.HealthCheckResponse_SERVING; {
+		health, err = watch.Recv()
+		require.NoError(t, err)
+	}
 
-	stream, err := reflectionv1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
+	stream, err := reflectionv1.NewServerReflectionClient(connection).ServerReflectionInfo(devtest.NewContext(t))
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&reflectionv1.ServerReflectionRequest{
 		MessageRequest: &reflectionv1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "onelog.v1.KV"},
@@ -126,4 +164,32 @@ func testStandardServices(t *testing.T, connection *grpc.ClientConn) {
 	reply, err := stream.Recv()
 	require.NoError(t, err)
 	require.NotEmpty(t, reply.GetFileDescriptorResponse().GetFileDescriptorProto())
+}
+
+func TestHealth_FollowsReadiness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := servertest.StartCluster(t)
+		connection, err := rpc.Dialer{Network: c.Network}.Dial(servertest.GetAddress(1))
+		require.NoError(t, err)
+		defer connection.Close()
+		stub, n := healthv1.NewHealthClient(connection), devtest.HTTPClient{Client: c.NewHTTPClient(), BaseURL: "http://node1"}
+		watch, err := stub.Watch(t.Context(), &healthv1.HealthCheckRequest{Service: "onelog.v1.KV"})
+		require.NoError(t, err)
+		for _, test := range []struct {
+			clockError int64
+			health     healthv1.HealthCheckResponse_ServingStatus
+			httpStatus int
+		}{{0, healthv1.HealthCheckResponse_SERVING, 200}, {1, healthv1.HealthCheckResponse_NOT_SERVING, 503}, {0, healthv1.HealthCheckResponse_SERVING, 200}} {
+			c.Nodes[1].ClockError.Store(test.clockError)
+			checked, err := stub.Check(t.Context(), &healthv1.HealthCheckRequest{})
+			require.NoError(t, err)
+			require.Equal(t, test.health, checked.Status)
+			watched, err := watch.Recv()
+			require.NoError(t, err)
+			require.Equal(t, test.health, watched.Status)
+			reply, err := n.SendOnce(t.Context(), "GET", "/readyz", nil)
+			require.NoError(t, err)
+			require.Equal(t, test.httpStatus, reply.Status)
+		}
+	})
 }

@@ -14,14 +14,14 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-func testQuotedIdempotencyKeys(t *testing.T, n httpNode, store *client.Client) {
+func testQuotedIdempotencyKeys(t *testing.T, n devtest.HTTPClient, store *client.Client) {
 	requireBalance := func(expected, header string) {
 		t.Helper()
-		reply := n.requireStatus(t, 200, "POST", "/v1/increment/quoted", `{"delta": 1}`, identityHeader, header)
-		require.Equal(t, expected, getField(t, reply.body, "value"), header)
+		reply := n.RequireStatus(t, 200, "POST", "/v1/increment/quoted", `{"delta": 1}`, identityHeader, header)
+		require.Equal(t, expected, getField(t, reply.Body, "value"), header)
 	}
 	incrementLiterally := func(key string) string {
-		record, err := store.Increment(t.Context(), "quoted", 1, client.WithIdempotencyKey(key))
+		record, err := store.Increment(devtest.NewContext(t), "quoted", 1, client.WithIdempotencyKey(key))
 		require.NoError(t, err)
 		return strconv.FormatInt(record.Counter, 10)
 	}
@@ -40,8 +40,8 @@ func testQuotedIdempotencyKeys(t *testing.T, n httpNode, store *client.Client) {
 		requireBalance(expected, test.secondHeader)
 		require.Equal(t, expected, incrementLiterally(test.key))
 	}
-	n.requireStatus(t, 422, "POST", "/v1/increment/quoted", `{"delta": 2}`, identityHeader, `"pay-2"`)
-	n.requireStatus(t, 400, "POST", "/v1/increment/quoted", `{"delta": 2}`, identityHeader, `""`)
+	n.RequireStatus(t, 422, "POST", "/v1/increment/quoted", `{"delta": 2}`, identityHeader, `"pay-2"`)
+	n.RequireStatus(t, 400, "POST", "/v1/increment/quoted", `{"delta": 2}`, identityHeader, `""`)
 
 	// Format version 1 stored the header's literal text, and so could store both forms.
 	quotedResult := incrementLiterally(`"released"`)
@@ -50,10 +50,10 @@ func testQuotedIdempotencyKeys(t *testing.T, n httpNode, store *client.Client) {
 	unquotedResult := incrementLiterally(`released`)
 	requireBalance(quotedResult, `"released"`)
 	requireBalance(unquotedResult, `released`)
-	require.Equal(t, unquotedResult, n.requireStatus(t, 200, "GET", "/v1/kv/quoted", "").body)
+	require.Equal(t, unquotedResult, n.RequireStatus(t, 200, "GET", "/v1/kv/quoted", "").Body)
 }
 
-func testPreconditions(t *testing.T, n httpNode) {
+func testPreconditions(t *testing.T, n devtest.HTTPClient) {
 	// V stands for the key's version, or for one that the absent key had.
 	for index, test := range []struct {
 		ifMatch, ifNoneMatch        string
@@ -84,7 +84,7 @@ func testPreconditions(t *testing.T, n httpNode) {
 		for _, method := range []string{"PUT", "DELETE"} {
 			for isPresent, isWritten := range map[bool]bool{true: test.writesPresent, false: test.writesAbsent} {
 				path := fmt.Sprintf("/v1/kv/precondition/%d/%s/%t", index, method, isPresent)
-				etag := n.requireStatus(t, 200, "PUT", path, "old").header.Get("ETag")
+				etag := n.RequireStatus(t, 200, "PUT", path, "old").Header.Get("ETag")
 				headers := []string{identityHeader, "1"}
 				for name, template := range map[string]string{"If-Match": test.ifMatch, "If-None-Match": test.ifNoneMatch} {
 					if template != "" {
@@ -93,56 +93,56 @@ func testPreconditions(t *testing.T, n httpNode) {
 				}
 				getStatus := test.getStatus
 				if isPresent {
-					require.Equal(t, etag, n.requireStatus(t, getStatus, "HEAD", path, "", headers...).header.Get("ETag"))
+					require.Equal(t, etag, n.RequireStatus(t, getStatus, "HEAD", path, "", headers...).Header.Get("ETag"))
 				} else {
-					n.requireStatus(t, 200, "DELETE", path, "")
+					n.RequireStatus(t, 200, "DELETE", path, "")
 					getStatus = http.StatusNotFound
 				}
-				before := n.requireStatus(t, getStatus, "GET", path, "", headers...)
-				require.Equal(t, getStatus == 200, before.body == "old")
+				before := n.RequireStatus(t, getStatus, "GET", path, "", headers...)
+				require.Equal(t, getStatus == 200, before.Body == "old")
 
 				writeStatus, body := map[bool]int{true: 200, false: 412}[isWritten], map[string]string{"PUT": "new"}[method]
-				first := n.requireStatus(t, writeStatus, method, path, body, headers...)
-				require.Equal(t, first.body, n.requireStatus(t, writeStatus, method, path, body, headers...).body)
-				expectedETag := before.header.Get("ETag")
+				first := n.RequireStatus(t, writeStatus, method, path, body, headers...)
+				require.Equal(t, first.Body, n.RequireStatus(t, writeStatus, method, path, body, headers...).Body)
+				expectedETag := before.Header.Get("ETag")
 				if isWritten {
-					expectedETag = first.header.Get("ETag")
+					expectedETag = first.Header.Get("ETag")
 				}
-				after, err := n.trySend(t.Context(), "GET", path, nil)
+				after, err := n.Send(devtest.NewContext(t), "GET", path, "")
 				require.NoError(t, err)
-				require.Equal(t, expectedETag, after.header.Get("ETag"), path)
+				require.Equal(t, expectedETag, after.Header.Get("ETag"), path)
 			}
 		}
 	}
-	n.requireStatus(t, 412, "PUT", "/v1/kv/list", "", "If-Match", `"1", "2"`, identityHeader, "1")
-	n.requireStatus(t, 422, "PUT", "/v1/kv/list", "", "If-Match", `"1", "3"`, identityHeader, "1")
+	n.RequireStatus(t, 412, "PUT", "/v1/kv/list", "", "If-Match", `"1", "2"`, identityHeader, "1")
+	n.RequireStatus(t, 422, "PUT", "/v1/kv/list", "", "If-Match", `"1", "3"`, identityHeader, "1")
 }
 
 func TestHTTP_ReportsRefusedReplayOfAppliedWriteAsUnknown(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
-	n := newHTTPNode(cluster.GetNodes()[0])
-	n.requireStatus(t, 200, "POST", "/v1/increment/balance", `{"delta": 100}`, identityHeader, "pay")
+	n := newHTTPClient(cluster.GetNodes()[0])
+	n.RequireStatus(t, 200, "POST", "/v1/increment/balance", `{"delta": 100}`, identityHeader, "pay")
 	require.NoError(t, cluster.Kill(2))
 	require.NoError(t, cluster.Kill(3))
 	devtest.WaitUntil(t, "a write without identity is refused", func() bool {
-		reply, err := n.trySend(t.Context(), "DELETE", "/v1/kv/{balance}other?timeout=100ms", nil)
-		return err == nil && reply.status == http.StatusServiceUnavailable
+		reply, err := n.SendOnce(devtest.NewContext(t), "DELETE", "/v1/kv/{balance}other?timeout=100ms", nil)
+		return err == nil && reply.Status == http.StatusServiceUnavailable
 	})
-	replay := n.requireStatus(t, 504, "POST", "/v1/increment/balance?timeout=100ms", `{"delta": 100}`, identityHeader, "pay")
-	require.Equal(t, "unknown", getField(t, replay.body, "outcome"))
+	replay := requireTransientStatus(t, n, 504, "POST", "/v1/increment/balance?timeout=100ms", `{"delta": 100}`, identityHeader, "pay")
+	require.Equal(t, "unknown", getField(t, replay.Body, "outcome"))
 }
 
 func TestHTTP_RefusesUnknownHostWithoutTLS(t *testing.T) {
 	server := newServerProcess(t)
 	server.startProcess(t, commandLine{}, server.getArguments("--http-allowed-hosts", "balancer.test,second.test"))
-	n := httpNode{http.DefaultClient, "http://" + server.httpAddress}
+	n := server.newHTTPClient(nil)
 	for _, host := range []string{server.httpAddress, "localhost:80", "[::1]:7402", "Balancer.test.:8080", "second.test"} {
-		n.requireStatus(t, 200, "GET", "/healthz", "", "Host", host)
+		n.RequireStatus(t, 200, "GET", "/healthz", "", "Host", host)
 	}
 	for _, host := range []string{"other.test", "other.test:7402", "localhost.other.test", "127.0.0.1.other.test"} {
 		for _, path := range []string{"/v1/kv/key", "/", "/metrics", "/debug/pprof/"} {
-			require.Equal(t, "unknown_host", getField(t, n.requireStatus(t, 421, "GET", path, "", "Host", host).body, "code"))
+			require.Equal(t, "unknown_host", getField(t, n.RequireStatus(t, 421, "GET", path, "", "Host", host).Body, "code"))
 		}
-		n.requireStatus(t, 421, "PUT", "/v1/kv/key", "value", "Host", host, "Origin", "http://"+host, "Sec-Fetch-Site", "same-origin")
+		n.RequireStatus(t, 421, "PUT", "/v1/kv/key", "value", "Host", host, "Origin", "http://"+host, "Sec-Fetch-Site", "same-origin")
 	}
 }

@@ -2,13 +2,14 @@ package api_test
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,28 +17,28 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-const identityHeader = "Idempotency-Key"
+const identityHeader = devtest.IdempotencyKeyHeader
 
 func TestHTTP(t *testing.T) {
 	cluster := startCluster(t)
 	nodes := cluster.GetNodes()
-	n := newHTTPNode(nodes[0])
+	n := newHTTPClient(nodes[0])
 
 	t.Run("EveryNodeServesEveryKey", func(t *testing.T) {
 		for index := range 32 {
 			path, value := fmt.Sprintf("/v1/kv/any%d", index), fmt.Sprint(index)
-			etag := newHTTPNode(nodes[index%len(nodes)]).requireStatus(t, 200, "PUT", path, value).header.Get("ETag")
+			etag := newHTTPClient(nodes[index%len(nodes)]).RequireStatus(t, 200, "PUT", path, value).Header.Get("ETag")
 			require.Regexp(t, `^"[1-9]\d*"$`, etag)
 			for _, node := range nodes {
 				for _, query := range []string{"", "?consistency=follower"} {
-					reply := newHTTPNode(node).requireStatus(t, 200, "GET", path+query, "")
-					require.Equal(t, []string{value, etag}, []string{reply.body, reply.header.Get("ETag")})
+					reply := newHTTPClient(node).RequireStatus(t, 200, "GET", path+query, "")
+					require.Equal(t, []string{value, etag}, []string{reply.Body, reply.Header.Get("ETag")})
 				}
 				devtest.WaitUntil(t, "stale read", func() bool {
-					reply, err := newHTTPNode(node).trySend(t.Context(), "GET", path+"?consistency=stale", nil)
+					reply, err := newHTTPClient(node).Send(devtest.NewContext(t), "GET", path+"?consistency=stale", "")
 					require.NoError(t, err)
-					require.Contains(t, []int{200, 404}, reply.status, reply.body)
-					return reply.body == value
+					require.Contains(t, []int{200, 404}, reply.Status, reply.Body)
+					return reply.Body == value
 				})
 			}
 		}
@@ -54,63 +55,75 @@ func TestHTTP(t *testing.T) {
 			paths[key] = url.PathEscape(key)
 		}
 		for key, path := range paths {
-			n.requireStatus(t, 200, "PUT", "/v1/kv/"+path, key+string(allBytes))
-			record, err := goClient.Get(t.Context(), key)
+			n.RequireStatus(t, 200, "PUT", "/v1/kv/"+path, key+string(allBytes))
+			record, err := goClient.Get(devtest.NewContext(t), key)
 			require.NoError(t, err, "%q", key)
 			require.Equal(t, key+string(allBytes), string(record.Value))
-			require.Equal(t, key+string(allBytes), n.requireStatus(t, 200, "GET", "/v1/kv/"+path, "").body)
+			require.Equal(t, key+string(allBytes), n.RequireStatus(t, 200, "GET", "/v1/kv/"+path, "").Body)
 		}
 		for _, value := range []string{"", "<script>", strings.Repeat("v", 1<<20)} {
-			n.requireStatus(t, 200, "PUT", "/v1/kv/size", value)
-			reply := n.requireStatus(t, 200, "GET", "/v1/kv/size", "")
-			require.True(t, value == reply.body)
-			require.Equal(t, "application/octet-stream", reply.header.Get("Content-Type"))
+			n.RequireStatus(t, 200, "PUT", "/v1/kv/size", value)
+			reply := n.RequireStatus(t, 200, "GET", "/v1/kv/size", "")
+			require.True(t, value == reply.Body)
+			require.Equal(t, "application/octet-stream", reply.Header.Get("Content-Type"))
 		}
 	})
 
 	t.Run("Conditions", func(t *testing.T) {
 		const path = "/v1/kv/conditional"
-		require.Equal(t, "not_found", getField(t, n.requireStatus(t, 404, "GET", path, "").body, "code"))
-		n.requireStatus(t, 412, "PUT", path, "a", "If-Match", "*", identityHeader, "0")
-		first := n.requireStatus(t, 200, "PUT", path, "a", "If-None-Match", "*", identityHeader, "1").header.Get("ETag")
-		n.requireStatus(t, 412, "PUT", path, "b", "If-None-Match", "*", identityHeader, "2")
-		second := n.requireStatus(t, 200, "PUT", path, "b", "If-Match", first, identityHeader, "3").header.Get("ETag")
-		mismatch := n.requireStatus(t, 412, "PUT", path, "c", "If-Match", first, identityHeader, "4").body
+		require.Equal(t, "not_found", getField(t, n.RequireStatus(t, 404, "GET", path, "").Body, "code"))
+		n.RequireStatus(t, 412, "PUT", path, "a", "If-Match", "*", identityHeader, "0")
+		first := n.RequireStatus(t, 200, "PUT", path, "a", "If-None-Match", "*", identityHeader, "1").Header.Get("ETag")
+		n.RequireStatus(t, 412, "PUT", path, "b", "If-None-Match", "*", identityHeader, "2")
+		second := n.RequireStatus(t, 200, "PUT", path, "b", "If-Match", first, identityHeader, "3").Header.Get("ETag")
+		mismatch := n.RequireStatus(t, 412, "PUT", path, "c", "If-Match", first, identityHeader, "4").Body
 		require.Equal(t, []string{"b", strings.Trim(second, `"`)}, []string{getField(t, mismatch, "value"), getField(t, mismatch, "version")})
-		n.requireStatus(t, 412, "DELETE", path, "", "If-Match", first, identityHeader, "5")
-		n.requireStatus(t, 200, "DELETE", path, "", "If-Match", second, identityHeader, "6")
-		n.requireStatus(t, 404, "GET", path, "")
-		n.requireStatus(t, 200, "DELETE", path, "")
-		require.NotContains(t, []string{first, second}, n.requireStatus(t, 200, "PUT", path, "d").header.Get("ETag"))
-		n.requireStatus(t, 412, "POST", "/v1/cas/conditional", `{"expected_value": "x", "value": "e"}`, identityHeader, "7")
-		n.requireStatus(t, 200, "POST", "/v1/cas/conditional", `{"expected_value": "d", "value": "null"}`, identityHeader, "8")
-		require.Equal(t, "null", n.requireStatus(t, 200, "GET", path, "").body)
+		n.RequireStatus(t, 412, "DELETE", path, "", "If-Match", first, identityHeader, "5")
+		n.RequireStatus(t, 200, "DELETE", path, "", "If-Match", second, identityHeader, "6")
+		n.RequireStatus(t, 404, "GET", path, "")
+		n.RequireStatus(t, 200, "DELETE", path, "")
+		require.NotContains(t, []string{first, second}, n.RequireStatus(t, 200, "PUT", path, "d").Header.Get("ETag"))
+		n.RequireStatus(t, 412, "POST", "/v1/cas/conditional", `{"expected_value": "x", "value": "e"}`, identityHeader, "7")
+		n.RequireStatus(t, 200, "POST", "/v1/cas/conditional", `{"expected_value": "d", "value": "null"}`, identityHeader, "8")
+		require.Equal(t, "null", n.RequireStatus(t, 200, "GET", path, "").Body)
+	})
+
+	// Each key gets one write without identity, so a late duplicate changes nothing.
+	t.Run("UnconditionalWritesNeedNoIdentity", func(t *testing.T) {
+		for index, node := range nodes {
+			written, deleted := fmt.Sprint("/v1/kv/{anonymous}written", index), fmt.Sprint("/v1/kv/{anonymous}deleted", index)
+			n.RequireStatus(t, 200, "PUT", deleted, "a")
+			require.Equal(t, http.StatusOK, repeatUntilFinal(t, newHTTPClient(node), "PUT", written, "a").Status)
+			require.Equal(t, http.StatusOK, repeatUntilFinal(t, newHTTPClient(node), "DELETE", deleted, "").Status)
+			require.Equal(t, "a", n.RequireStatus(t, 200, "GET", written, "").Body)
+			n.RequireStatus(t, 404, "GET", deleted, "")
+		}
 	})
 
 	t.Run("TTL", func(t *testing.T) {
-		n.requireStatus(t, 200, "PUT", "/v1/kv/long?ttl=1h", "a")
-		require.NotEmpty(t, n.requireStatus(t, 200, "GET", "/v1/kv/long", "").header.Get("Expires-At"))
-		n.requireStatus(t, 200, "PUT", "/v1/kv/short?ttl=1us", "a")
+		n.RequireStatus(t, 200, "PUT", "/v1/kv/long?ttl=1h", "a")
+		require.NotEmpty(t, n.RequireStatus(t, 200, "GET", "/v1/kv/long", "").Header.Get("Expires-At"))
+		n.RequireStatus(t, 200, "PUT", "/v1/kv/short?ttl=1us", "a")
 		devtest.WaitUntil(t, "expiry", func() bool {
-			reply, err := n.trySend(t.Context(), "GET", "/v1/kv/short", nil)
-			return err == nil && reply.status == http.StatusNotFound
+			reply, err := n.SendOnce(devtest.NewContext(t), "GET", "/v1/kv/short", nil)
+			return err == nil && reply.Status == http.StatusNotFound
 		})
 	})
 
 	t.Run("IncrementIsExactlyOnceOnEveryNode", func(t *testing.T) {
 		const path, debit = "/v1/increment/balance", `{"delta": -5, "min": 0}`
-		decline := n.requireStatus(t, 412, "POST", path, debit, identityHeader, "early").body
-		n.requireStatus(t, 200, "POST", path, `{"delta": "100"}`, identityHeader, "credit")
-		first := n.requireStatus(t, 200, "POST", path, debit, identityHeader, "debit").body
+		decline := n.RequireStatus(t, 412, "POST", path, debit, identityHeader, "early").Body
+		n.RequireStatus(t, 200, "POST", path, `{"delta": "100"}`, identityHeader, "credit")
+		first := n.RequireStatus(t, 200, "POST", path, debit, identityHeader, "debit").Body
 		require.JSONEq(t, fmt.Sprintf(`{"value": "95", "version": %q}`, getField(t, first, "version")), first)
 		for _, node := range nodes {
-			require.Equal(t, first, newHTTPNode(node).requireStatus(t, 200, "POST", path, debit, identityHeader, "debit").body)
-			require.Equal(t, decline, newHTTPNode(node).requireStatus(t, 412, "POST", path, debit, identityHeader, "early").body)
-			newHTTPNode(node).requireStatus(t, 422, "POST", path, `{"delta": -6, "min": 0}`, identityHeader, "debit")
+			require.Equal(t, first, newHTTPClient(node).RequireStatus(t, 200, "POST", path, debit, identityHeader, "debit").Body)
+			require.Equal(t, decline, newHTTPClient(node).RequireStatus(t, 412, "POST", path, debit, identityHeader, "early").Body)
+			newHTTPClient(node).RequireStatus(t, 422, "POST", path, `{"delta": -6, "min": 0}`, identityHeader, "debit")
 		}
-		require.Equal(t, "95", n.requireStatus(t, 200, "GET", "/v1/kv/balance", "").body)
+		require.Equal(t, "95", n.RequireStatus(t, 200, "GET", "/v1/kv/balance", "").Body)
 		// A float64 cannot represent this number.
-		exact := n.requireStatus(t, 200, "POST", "/v1/increment/exact", `{"delta": 9007199254740993}`, identityHeader, "1").body
+		exact := n.RequireStatus(t, 200, "POST", "/v1/increment/exact", `{"delta": 9007199254740993}`, identityHeader, "1").Body
 		require.Equal(t, "9007199254740993", getField(t, exact, "value"))
 	})
 
@@ -119,13 +132,13 @@ func TestHTTP(t *testing.T) {
 			{"put": {"key": "{t}/hold/1", "value": "text", "if_absent": true, "ttl": "1h"}},
 			{"put": {"key": "{t}/hold/2", "value_base64": "/w=="}}, {"get": {"key": "{t}/n"}}, {"get": {"key": "{t}/absent"}}]}`
 		require.Regexp(t, `^{"results":\[{"value":"5","version":"\d+"},{"version":"\d+"},{"version":"\d+"},{"value":"5","version":"\d+"},{"version":"0"}\]}`,
-			n.requireStatus(t, 200, "POST", "/v1/txn", document, identityHeader, "1").body)
-		require.Equal(t, "1", getField(t, n.requireStatus(t, 412, "POST", "/v1/txn", document, identityHeader, "2").body, "failed_index"))
-		require.Equal(t, "5", n.requireStatus(t, 200, "GET", "/v1/kv/{t}/n", "").body)
+			n.RequireStatus(t, 200, "POST", "/v1/txn", document, identityHeader, "1").Body)
+		require.Equal(t, "1", getField(t, n.RequireStatus(t, 412, "POST", "/v1/txn", document, identityHeader, "2").Body, "failed_index"))
+		require.Equal(t, "5", n.RequireStatus(t, 200, "GET", "/v1/kv/{t}/n", "").Body)
 		require.Regexp(t, `^{"records":\[{"key":"{t}/hold/1","value":"text","version":"\d+","expires_at":"[^"]+"}\],"more":true}`,
-			n.requireStatus(t, 200, "GET", "/v1/scan?prefix={t}/hold/&limit=1", "").body)
+			n.RequireStatus(t, 200, "GET", "/v1/scan?prefix={t}/hold/&limit=1", "").Body)
 		require.Regexp(t, `^{"records":\[{"key":"{t}/hold/2","value_base64":"/w==","version":"\d+"}\],"more":false}`,
-			n.requireStatus(t, 200, "GET", "/v1/scan?prefix={t}/hold/&start_after={t}/hold/1", "").body)
+			n.RequireStatus(t, 200, "GET", "/v1/scan?prefix={t}/hold/&start_after={t}/hold/1", "").Body)
 	})
 
 	t.Run("QuotedIdempotencyKeys", func(t *testing.T) {
@@ -137,18 +150,18 @@ func TestHTTP(t *testing.T) {
 	t.Run("BadInputChangesNothing", func(t *testing.T) { testBadHTTPInput(t, n) })
 
 	t.Run("OperationalPaths", func(t *testing.T) {
-		n.requireStatus(t, 200, "GET", "/healthz", "")
-		n.requireStatus(t, 200, "GET", "/readyz", "")
-		require.Contains(t, n.requireStatus(t, 200, "GET", "/metrics", "").body, `onelog_api_responses_total{outcome="applied",protocol="http"}`)
-		require.Contains(t, n.requireStatus(t, 200, "GET", "/debug/pprof/goroutine?debug=1", "").body, "goroutine profile")
+		n.RequireStatus(t, 200, "GET", "/healthz", "")
+		n.RequireStatus(t, 200, "GET", "/readyz", "")
+		require.Contains(t, n.RequireStatus(t, 200, "GET", "/metrics", "").Body, `onelog_api_responses_total{outcome="applied",protocol="http"}`)
+		require.Contains(t, n.RequireStatus(t, 200, "GET", "/debug/pprof/goroutine?debug=1", "").Body, "goroutine profile")
 	})
 }
 
-func testBadHTTPInput(t *testing.T, n httpNode) {
+func testBadHTTPInput(t *testing.T, n devtest.HTTPClient) {
 	const maxCounter = "9223372036854775807"
 	etags := map[string]string{}
 	for key, value := range map[string]string{"{bad}text": "text", "{bad}max": maxCounter} {
-		etags[key] = n.requireStatus(t, 200, "PUT", "/v1/kv/"+key, value).header.Get("ETag")
+		etags[key] = n.RequireStatus(t, 200, "PUT", "/v1/kv/"+key, value).Header.Get("ETag")
 	}
 	newPuts := func(count, valueSize int) string {
 		put := fmt.Sprintf(`{"put": {"key": "{bad}text", "value": %q}}`, strings.Repeat("v", valueSize))
@@ -202,32 +215,36 @@ func testBadHTTPInput(t *testing.T, n httpNode) {
 		{404, "not part of the API", "GET", "/v1/unknown", "", nil},
 		{405, "DELETE, GET, HEAD, PUT", "POST", text, "", nil},
 	} {
-		reply := n.requireStatus(t, test.status, test.method, test.path, test.body, append(test.headers, identityHeader, fmt.Sprint(index))...)
-		require.NotEmpty(t, getField(t, reply.body, "code"))
-		require.Contains(t, reply.body, test.message, "case %d", index)
+		reply := n.RequireStatus(t, test.status, test.method, test.path, test.body, append(test.headers, identityHeader, fmt.Sprint(index))...)
+		require.NotEmpty(t, getField(t, reply.Body, "code"))
+		require.Contains(t, reply.Body, test.message, "case %d", index)
 	}
-	for _, reply := range []httpReply{
-		n.requireStatus(t, 400, "POST", counter, `{"delta": -1}`),
-		n.requireStatus(t, 400, "PUT", text, "", "If-Match", etags["{bad}text"]),
-		n.requireStatus(t, 400, "POST", "/v1/txn", newPuts(1, 1)),
+	for _, reply := range []devtest.HTTPReply{
+		n.RequireStatus(t, 400, "POST", counter, `{"delta": -1}`),
+		n.RequireStatus(t, 400, "PUT", text, "", "If-Match", etags["{bad}text"]),
+		n.RequireStatus(t, 400, "POST", "/v1/txn", newPuts(1, 1)),
 	} {
-		require.Contains(t, reply.body, "Idempotency-Key")
+		require.Contains(t, reply.Body, "Idempotency-Key")
 	}
-	// A reader of unknown length is sent in chunks.
-	chunked, err := n.trySend(t.Context(), "PUT", text, io.MultiReader(strings.NewReader(strings.Repeat("v", 1<<20+1))))
+	require.Equal(t, http.StatusRequestEntityTooLarge, repeatUntilFinal(t, n, "PUT", text, strings.Repeat("v", 1<<20+1)).Status)
+	// The whole body is sent before anything is read.
+	oversized, err := http.NewRequest(http.MethodPut, n.BaseURL+text, strings.NewReader(strings.Repeat("v", 16<<20)))
 	require.NoError(t, err)
-	require.Equal(t, http.StatusRequestEntityTooLarge, chunked.status)
-	// Request.Write sends the whole body before anything is read.
-	connection, err := net.Dial("tcp", strings.TrimPrefix(n.baseURL, "http://"))
-	require.NoError(t, err)
-	defer connection.Close()
-	oversized, err := http.NewRequest(http.MethodPut, n.baseURL+text, strings.NewReader(strings.Repeat("v", 16<<20)))
-	require.NoError(t, err)
-	require.NoError(t, oversized.Write(connection))
-	statusLine, err := bufio.NewReader(connection).ReadString('\n')
-	require.NoError(t, err)
+	var encoded bytes.Buffer
+	require.NoError(t, oversized.Write(&encoded))
+	const discardTimeout = 2 * time.Second
+	var statusLine string
+	requireExchange(t, discardTimeout, func() error {
+		connection, err := net.Dial("tcp", oversized.Host)
+		require.NoError(t, err)
+		defer connection.Close()
+		if _, err = connection.Write(encoded.Bytes()); err == nil {
+			statusLine, err = bufio.NewReader(connection).ReadString('\n')
+		}
+		return err
+	})
 	require.Contains(t, statusLine, "413")
 	for key, etag := range etags {
-		require.Equal(t, etag, n.requireStatus(t, 200, "GET", "/v1/kv/"+key, "").header.Get("ETag"))
+		require.Equal(t, etag, n.RequireStatus(t, 200, "GET", "/v1/kv/"+key, "").Header.Get("ETag"))
 	}
 }

@@ -7,10 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,11 +19,9 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
-
-// waitTimeout bounds waits that are expected to end much sooner.
-const waitTimeout = time.Minute
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
 
@@ -34,54 +33,56 @@ func startCluster(t *testing.T) *devcluster.Cluster {
 
 func newClient(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
-	created, err := client.New(t.Context(), config)
+	created, err := client.New(devtest.NewContext(t), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, created.Close()) })
 	return created
 }
 
-// httpNode sends requests to one node's HTTP port.
-type httpNode struct {
-	client  *http.Client
-	baseURL string
+func newHTTPClient(node devcluster.Node) devtest.HTTPClient {
+	return devtest.NewHTTPClient(node.HTTPAddress, nil)
 }
 
-func newHTTPNode(node devcluster.Node) httpNode {
-	return httpNode{&http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}, "http://" + node.HTTPAddress}
-}
-
-type httpReply struct {
-	status int
-	header http.Header
-	body   string
-}
-
-// trySend takes header names and values alternately.
-func (n httpNode) trySend(ctx context.Context, method, path string, body io.Reader, headers ...string) (httpReply, error) {
-	request, err := http.NewRequestWithContext(ctx, method, n.baseURL+path, body)
-	if err != nil {
-		return httpReply{}, err
-	}
-	for index := 0; index < len(headers); index += 2 {
-		request.Header.Add(headers[index], headers[index+1])
-	}
-	request.Host = request.Header.Get("Host")
-	response, err := n.client.Do(request)
-	if err != nil {
-		return httpReply{}, err
-	}
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	return httpReply{response.StatusCode, response.Header, string(content)}, err
-}
-
-// requireStatus sends a request and checks the status of its reply.
-func (n httpNode) requireStatus(t *testing.T, expected int, method, path, body string, headers ...string) httpReply {
+// requireTransientStatus expects a status that HTTPClient.Send would retry. It repeats only an attempt without a reply.
+func requireTransientStatus(t *testing.T, n devtest.HTTPClient, expected int, method, path, body string, headers ...string) (reply devtest.HTTPReply) {
 	t.Helper()
-	reply, err := n.trySend(t.Context(), method, path, strings.NewReader(body), headers...)
-	require.NoError(t, err)
-	require.Equal(t, expected, reply.status, "%s %.100s: %.300s", method, path, reply.body)
+	ctx := devtest.NewContext(t)
+	require.NoError(t, retry.Run(ctx, func() (err error) {
+		reply, err = n.SendOnce(ctx, method, path, strings.NewReader(body), headers...)
+		return err
+	}))
+	require.Equal(t, expected, reply.Status, "%s %s: %s", method, path, reply.Body)
 	return reply
+}
+
+// repeatUntilFinal repeats SendOnce, and so adds no idempotency key.
+func repeatUntilFinal(t *testing.T, n devtest.HTTPClient, method, path, body string) (reply devtest.HTTPReply) {
+	t.Helper()
+	ctx := devtest.NewContext(t)
+	devtest.WaitUntil(t, "a final reply to "+method+" "+path, func() bool {
+		var err error
+		// A reader of unknown length is sent in chunks.
+		reply, err = n.SendOnce(ctx, method, path, io.MultiReader(strings.NewReader(body)))
+		return err == nil && !reply.IsTransient()
+	})
+	return reply
+}
+
+// requireExchange fails the test if exchange fails, with one exception. A node closes the connection of a
+// client that needs more than nodeTimeout, as on a stalled host, and that client connects again.
+func requireExchange(t *testing.T, nodeTimeout time.Duration, exchange func() error) {
+	t.Helper()
+	devtest.WaitUntil(t, "a complete exchange", func() bool {
+		startTime := time.Now()
+		err := exchange()
+		isClosed := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+		if elapsed := time.Since(startTime); isClosed && elapsed >= nodeTimeout {
+			t.Logf("the node closed the connection after %v: %v", elapsed, err)
+			return false
+		}
+		require.NoError(t, err)
+		return true
+	})
 }
 
 // getField returns a string field of a JSON object.
@@ -93,6 +94,8 @@ func getField(t *testing.T, document, name string) string {
 	require.NoError(t, json.Unmarshal(fields[name], &value), "field %s of %s", name, document)
 	return value
 }
+
+var commandsWithTimeout = []string{"get", "put", "delete", "incr", "cas", "txn", "scan", "init", "status", "export", "import"}
 
 // commandLine runs the binary with additional environment variables.
 type commandLine struct {
@@ -110,11 +113,12 @@ func (c commandLine) newCommand(ctx context.Context, t *testing.T, arguments ...
 
 func (c commandLine) requireStatus(t *testing.T, expected int, arguments ...string) commandResult {
 	t.Helper()
-	devtest.BuildBinary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
+	// An explicit --timeout comes later, and so replaces this one.
+	if index := slices.IndexFunc(arguments, func(argument string) bool { return slices.Contains(commandsWithTimeout, argument) }); index >= 0 {
+		arguments = slices.Insert(slices.Clone(arguments), index+1, "--timeout="+devtest.GetTimeout(t).String())
+	}
 	var stdout, stderr bytes.Buffer
-	command := c.newCommand(ctx, t, arguments...)
+	command := c.newCommand(devtest.NewContext(t), t, arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); err != nil {
 		_, hasExited := errors.AsType[*exec.ExitError](err)

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,6 +22,7 @@ import (
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	"github.com/dorellpay/onelog/internal/transport"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -60,34 +60,47 @@ func (d certificateDirectory) loadConfig(t *testing.T, name string) *tls.Config 
 	return config
 }
 
-func (s *serverProcess) newHTTPS(config *tls.Config) httpNode {
-	return httpNode{&http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}, "https://" + s.httpAddress}
+// newHTTPClient takes a nil config for plaintext.
+func (s *serverProcess) newHTTPClient(config *tls.Config) devtest.HTTPClient {
+	return devtest.NewHTTPClient(s.httpAddress, config)
 }
 
-func (s *serverProcess) dialGRPC(t *testing.T, config *tls.Config) *grpc.ClientConn {
+// dialGRPC takes a nil config for plaintext.
+func (s *serverProcess) dialGRPC(t *testing.T, config *tls.Config) devtest.RetryingConnection {
 	connection, err := rpc.Dialer{Network: network.TCP{}, TLS: config}.Dial(s.clientAddress)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	return connection
+	return devtest.RetryingConnection{ClientConnInterface: connection}
 }
 
-// performHandshake returns the server's certificate, and whether the server
-// refused the client's. In TLS 1.3 the client learns that from its first read.
-func performHandshake(t *testing.T, address string, config *tls.Config) (certificate *x509.Certificate, isRefused bool) {
+// requireHandshake checks whether the server refuses the client's certificate, and returns
+// the server's. In TLS 1.3 the client learns of a refusal from its first read.
+func requireHandshake(t *testing.T, address string, config *tls.Config, expectsRefusal bool) (certificate *x509.Certificate) {
+	t.Helper()
 	config = config.Clone()
 	config.NextProtos = []string{"h2"}
 	// By default a client withholds a certificate of a CA that the server does not name.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &append(config.Certificates, tls.Certificate{})[0], nil
 	}
-	connection, err := tls.Dial("tcp", address, config)
-	require.NoError(t, err)
-	defer connection.Close()
-	require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
-	// An accepting server answers the end of the stream by closing, or with data.
-	_ = connection.CloseWrite()
-	_, err = connection.Read(make([]byte, 1))
-	return connection.ConnectionState().PeerCertificates[0], err != nil && strings.Contains(err.Error(), "remote error: tls")
+	// The peer address has the shortest timeout for a handshake.
+	requireExchange(t, transport.ResponseTimeout, func() error {
+		connection, err := tls.Dial("tcp", address, config)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		require.NoError(t, connection.SetDeadline(time.Now().Add(devtest.GetTimeout(t))))
+		certificate = connection.ConnectionState().PeerCertificates[0]
+		// An accepting server answers the end of the stream by closing, or with data.
+		_ = connection.CloseWrite()
+		_, err = connection.Read(make([]byte, 1))
+		if isRefused := err != nil && strings.Contains(err.Error(), "remote error: tls"); isRefused != expectsRefusal {
+			return errors.Join(fmt.Errorf("refusal at %s is %t, expected %t", address, isRefused, expectsRefusal), err)
+		}
+		return nil
+	})
+	return certificate
 }
 
 type secureCluster struct {
@@ -112,7 +125,7 @@ func TestSecurity(t *testing.T) {
 	c.newCommandLine("admin").requireStatus(t, 0, "init", "--shards", "4", "--replicas", "3", endpoints)
 	c.newCommandLine("owner").requireStatus(t, 0, "put", "{a}/secret", secretValue, endpoints)
 	c.newCommandLine("admin").requireStatus(t, 0, "status", endpoints)
-	commandLine{}.requireStatus(t, 1, "get", "{a}/secret", endpoints)
+	commandLine{}.requireStatus(t, 1, "get", "{a}/secret", endpoints, "--timeout", "1s")
 
 	t.Run("ListenersRequireCertificates", c.testListeners)
 	t.Run("PrefixRolesHoldOnEveryProtocolAndNode", c.testPrefixRoles)
@@ -138,8 +151,7 @@ func (c secureCluster) testListeners(t *testing.T) {
 			"administrator":  {c.loadConfig(t, "admin"), address == s.peerAddress},
 			"node":           {c.loadConfig(t, "node"), false},
 		} {
-			_, isRefused := performHandshake(t, address, test.config)
-			require.Equal(t, test.isRefused, isRefused, "%s at %s", name, address)
+			t.Run(name, func(t *testing.T) { requireHandshake(t, address, test.config, test.isRefused) })
 		}
 	}
 	require.Contains(t, c.newCommandLine("admin").requireStatus(t, 1, newServerProcess(t).getArguments()...).stderr, "not a node certificate")
@@ -165,23 +177,23 @@ func (c secureCluster) testPrefixRoles(t *testing.T) {
 			operations, identity := []*onelogv1.Operation{test.operation}, fmt.Sprint(name, index)
 			expectedCode := map[bool]codes.Code{true: codes.OK, false: codes.PermissionDenied}[test.isAllowed]
 			expectedStatuses := map[bool][]int{true: {200, 412}, false: {403}}[test.isAllowed]
-			err := client.GetError(goClient.Do(t.Context(), &onelogv1.Request{Operations: operations}))
+			err := client.GetError(goClient.Do(devtest.NewContext(t), &onelogv1.Request{Operations: operations}))
 			require.Equal(t, !test.isAllowed, errors.Is(err, client.ErrPermissionDenied), "%s: %v", identity, err)
 			for _, s := range c.servers {
-				_, err := onelogv1.NewKVClient(s.dialGRPC(t, config)).Transact(t.Context(), &onelogv1.TransactRequest{Operations: operations, Idempotency: newIdempotency(identity)})
+				_, err := onelogv1.NewKVClient(s.dialGRPC(t, config)).Transact(devtest.NewContext(t), &onelogv1.TransactRequest{Operations: operations, Idempotency: newIdempotency(identity)})
 				require.Equal(t, expectedCode, status.Code(err), "%s: %v", identity, err)
-				reply, err := s.newHTTPS(config).trySend(t.Context(), "POST", "/v1/txn", strings.NewReader(`{"operations": [{`+test.json+`}]}`), identityHeader, identity)
+				reply, err := s.newHTTPClient(config).Send(devtest.NewContext(t), "POST", "/v1/txn", `{"operations": [{`+test.json+`}]}`, identityHeader, identity)
 				require.NoError(t, err)
-				require.Contains(t, expectedStatuses, reply.status, identity)
+				require.Contains(t, expectedStatuses, reply.Status, identity)
 			}
 		}
-		_, err := goClient.ScanPage(t.Context(), "{a}/", "", 0)
+		_, err := goClient.ScanPage(devtest.NewContext(t), "{a}/", "", 0)
 		require.Equal(t, roles.canRead, err == nil, "%s: %v", name, err)
 	}
 	other := c.newClient(t, "other")
-	_, err := other.ScanPage(t.Context(), "{a}", "", 0)
+	_, err := other.ScanPage(devtest.NewContext(t), "{a}", "", 0)
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
-	_, err = other.Transact(t.Context(), []client.Operation{client.Put("{a}x", nil), client.Get("{a}/secret")})
+	_, err = other.Transact(devtest.NewContext(t), []client.Operation{client.Put("{a}x", nil), client.Get("{a}/secret")})
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
 }
 
@@ -190,11 +202,11 @@ func (c secureCluster) testStoredReplies(t *testing.T) {
 		return []*onelogv1.Operation{{Type: request.Increment, Key: []byte(writtenKey), Delta: 1}, {Type: request.Get, Key: []byte(readKey)}}
 	}
 	ownerOperations, otherOperations := newTransaction("{a}/count", "{a}/secret"), newTransaction("{a}x", "{a}x")
-	session := &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: uint64(time.Now().Add(10 * time.Minute).UnixMilli())}
+	session := &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: uint64(time.Now().Add(sessionLifetime).UnixMilli())}
 	requireApplied := newOutcomeCheck(t, request.Applied)
 	for _, s := range c.servers {
 		transact := func(name string, in *onelogv1.TransactRequest) (*onelogv1.Response, error) {
-			return onelogv1.NewKVClient(s.dialGRPC(t, c.loadConfig(t, name))).Transact(t.Context(), in)
+			return onelogv1.NewKVClient(s.dialGRPC(t, c.loadConfig(t, name))).Transact(devtest.NewContext(t), in)
 		}
 		// The session is one and the same on the leader and through forwarding.
 		results := requireApplied(transact("owner", &onelogv1.TransactRequest{Operations: ownerOperations, Session: session}))
@@ -213,17 +225,36 @@ func (c secureCluster) testStoredReplies(t *testing.T) {
 func (c secureCluster) testAdministration(t *testing.T) {
 	s := c.servers[0]
 	for name, isAllowed := range map[string]bool{"admin": true, "node": true, "owner": false, "monitor": false} {
-		connection, n := s.dialGRPC(t, c.loadConfig(t, name)), s.newHTTPS(c.loadConfig(t, name))
-		_, statusErr := nodev1.NewNodeClient(connection).GetStatus(t.Context(), &nodev1.GetStatusRequest{})
-		_, drainErr := adminv1.NewAdminClient(connection).DrainNodes(t.Context(), &adminv1.NodeSelection{NodeIds: []uint32{99}})
-		stream, err := nodev1.NewNodeClient(connection).ReadShard(t.Context(), &nodev1.ShardRequest{ShardId: 1})
-		require.NoError(t, err)
-		_, readErr := stream.Recv()
-		for _, err := range []error{statusErr, drainErr, readErr} {
-			require.Equal(t, !isAllowed, status.Code(err) == codes.PermissionDenied, "%s: %v", name, err)
+		connection, n := s.dialGRPC(t, c.loadConfig(t, name)), s.newHTTPClient(c.loadConfig(t, name))
+		// An allowed call may fail for good on a node that is not the leader, so only the others are repeated.
+		ctx, plain := devtest.NewContext(t), connection.ClientConnInterface
+		for _, call := range []func() error{
+			func() error {
+				_, err := nodev1.NewNodeClient(plain).GetStatus(ctx, &nodev1.GetStatusRequest{}, grpc.WaitForReady(true))
+				return err
+			},
+			func() error {
+				_, err := adminv1.NewAdminClient(plain).DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: []uint32{99}}, grpc.WaitForReady(true))
+				return err
+			},
+			func() error {
+				stream, err := nodev1.NewNodeClient(connection).ReadShard(ctx, &nodev1.ShardRequest{ShardId: 1})
+				require.NoError(t, err)
+				_, err = stream.Recv()
+				return err
+			},
+		} {
+			devtest.WaitUntil(t, "the decision for "+name, func() bool {
+				err := call()
+				if !isAllowed && devtest.IsTransientError(err) {
+					return false
+				}
+				require.Equal(t, !isAllowed, status.Code(err) == codes.PermissionDenied, "%s: %v", name, err)
+				return true
+			})
 		}
-		n.requireStatus(t, map[bool]int{true: 200, false: 403}[isAllowed], "GET", "/debug/pprof/heap", "")
-		n.requireStatus(t, 200, "GET", "/metrics", "")
+		n.RequireStatus(t, map[bool]int{true: 200, false: 403}[isAllowed], "GET", "/debug/pprof/heap", "")
+		n.RequireStatus(t, 200, "GET", "/metrics", "")
 	}
 	for _, pattern := range []string{
 		`Node/Join principal=admin .* result=OK`,
@@ -237,47 +268,54 @@ func (c secureCluster) testAdministration(t *testing.T) {
 
 func (c secureCluster) testReload(t *testing.T) {
 	s, files, next := c.servers[0], c.getFiles("node"), createCertificates(t)
-	connected, previous := c.newClient(t, "owner"), c.loadConfig(t, "admin")
+	previous := c.loadConfig(t, "admin")
+	routing, err := onelogv1.NewKVClient(s.dialGRPC(t, previous)).GetRouting(devtest.NewContext(t), &onelogv1.GetRoutingRequest{})
+	require.NoError(t, err)
+	// The Go client would open a new connection after an election or a stall.
+	var streams []rpc.RequestStream
+	for _, s := range c.servers {
+		streams = append(streams, s.openStream(t, rpc.Dialer{Network: network.TCP{}, TLS: c.loadConfig(t, "owner")}, routing.ClusterId))
+	}
+	readOnOpenStreams := func() {
+		for _, stream := range streams {
+			require.Equal(t, secretValue, string(readValue(t, stream, "{a}/secret")))
+		}
+	}
+	readOnOpenStreams()
 	replaceFile := func(path, source string) {
 		content, err := os.ReadFile(source)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
-	original, _ := performHandshake(t, s.httpAddress, previous)
+	peer := c.loadConfig(t, "node")
+	original := requireHandshake(t, s.httpAddress, peer, false)
 	commandLine{}.requireStatus(t, 0, "cert", "node", "node", "--host", "127.0.0.1", "--renew", "--dir", string(c.certificateDirectory))
 	for _, address := range []string{s.clientAddress, s.httpAddress, s.peerAddress} {
-		devtest.WaitUntil(t, "renewed certificate", func() bool {
-			current, _ := performHandshake(t, address, previous)
-			return !current.Equal(original)
-		})
+		devtest.WaitUntil(t, "renewed certificate", func() bool { return !requireHandshake(t, address, peer, false).Equal(original) })
 	}
 
 	require.NoError(t, os.WriteFile(files.Key, []byte("truncated"), 0o600))
 	s.waitForLog(t, "TLS files are invalid")
-	s.newHTTPS(previous).requireStatus(t, 200, "GET", "/healthz", "")
+	s.newHTTPClient(previous).RequireStatus(t, 200, "GET", "/healthz", "")
 
 	// The last step of a CA rotation: the old CA is no longer trusted.
-	_, err := connected.Get(t.Context(), "{a}/secret")
-	require.NoError(t, err)
 	replaceFile(files.CA, next.getFiles("node").CA)
 	replaceFile(files.Certificate, next.getFiles("node").Certificate)
 	replaceFile(files.Key, next.getFiles("node").Key)
 	for _, s := range c.servers {
 		devtest.WaitUntil(t, "new CA", func() bool {
-			_, err := s.newHTTPS(next.loadConfig(t, "admin")).trySend(t.Context(), "GET", "/healthz", nil)
+			_, err := s.newHTTPClient(next.loadConfig(t, "admin")).SendOnce(devtest.NewContext(t), "GET", "/healthz", nil)
 			return err == nil
 		})
 	}
 	for _, s := range c.servers {
 		for index := range 16 {
-			s.newHTTPS(next.loadConfig(t, "admin")).requireStatus(t, 200, "PUT", fmt.Sprint("/v1/kv/forwarded", index), "")
+			s.newHTTPClient(next.loadConfig(t, "admin")).RequireStatus(t, 200, "PUT", fmt.Sprint("/v1/kv/forwarded", index), "")
 		}
 	}
 	previous.RootCAs = next.loadConfig(t, "admin").RootCAs
-	_, isRefused := performHandshake(t, s.httpAddress, previous)
-	require.True(t, isRefused)
-	_, err = connected.Get(t.Context(), "{a}/secret")
-	require.NoError(t, err)
+	requireHandshake(t, s.httpAddress, previous, true)
+	readOnOpenStreams()
 }
 
 func TestCertificateCommand_RefusesBadInputAndProtectsKeys(t *testing.T) {

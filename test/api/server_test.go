@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"context"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,8 +19,9 @@ import (
 type serverProcess struct {
 	clientAddress, httpAddress, peerAddress string
 	dataDirectory, logPath                  string
-	// stop sends SIGTERM and returns the exit error.
-	stop func() error
+	process                                 *os.Process
+	// waitForExit returns the exit error.
+	waitForExit func() error
 }
 
 func newServerProcess(t *testing.T) *serverProcess {
@@ -39,7 +39,13 @@ func (s *serverProcess) getArguments(overrides ...string) []string {
 	}, overrides)
 }
 
+// startProcess starts a node that belongs to no cluster.
 func (s *serverProcess) startProcess(t *testing.T, c commandLine, arguments []string) {
+	s.launchProcess(t, c, arguments)
+	s.waitForLog(t, "waiting to be added")
+}
+
+func (s *serverProcess) launchProcess(t *testing.T, c commandLine, arguments []string) {
 	logFile, err := os.Create(s.logPath)
 	require.NoError(t, err)
 	defer logFile.Close()
@@ -47,19 +53,20 @@ func (s *serverProcess) startProcess(t *testing.T, c commandLine, arguments []st
 	command := c.newCommand(ctx, t, arguments...)
 	command.Stderr = logFile
 	require.NoError(t, command.Start())
-	s.stop = sync.OnceValue(func() error {
-		_ = command.Process.Signal(syscall.SIGTERM)
-		return command.Wait()
-	})
-	stop := s.stop
+	waitForExit := sync.OnceValue(command.Wait)
+	s.process, s.waitForExit = command.Process, waitForExit
 	t.Cleanup(func() {
 		cancel()
-		_ = stop()
+		_ = waitForExit()
 		if t.Failed() {
 			t.Log(s.readLog(t))
 		}
 	})
-	s.waitForLog(t, "waiting to be added")
+}
+
+func (s *serverProcess) stopProcess(t *testing.T) {
+	require.NoError(t, s.process.Signal(syscall.SIGTERM))
+	require.NoError(t, s.waitForExit())
 }
 
 func (s *serverProcess) readLog(t *testing.T) string {
@@ -77,18 +84,18 @@ func TestServer_WaitsForInitAndGuardsItsDataDirectory(t *testing.T) {
 	var c commandLine
 	s, other := newServerProcess(t), newServerProcess(t)
 	s.startProcess(t, c, s.getArguments("--cluster-name", "first"))
-	n := httpNode{http.DefaultClient, "http://" + s.httpAddress}
-	n.requireStatus(t, 200, "GET", "/healthz", "")
-	n.requireStatus(t, 503, "GET", "/readyz", "")
-	require.Contains(t, n.requireStatus(t, 503, "PUT", "/v1/kv/key", "a").body, "onelog init")
+	n := s.newHTTPClient(nil)
+	n.RequireStatus(t, 200, "GET", "/healthz", "")
+	requireTransientStatus(t, n, 503, "GET", "/readyz", "")
+	require.Contains(t, requireTransientStatus(t, n, 503, "PUT", "/v1/kv/key", "a").Body, "onelog init")
 
 	c.requireStatus(t, 0, "init", "--shards", "2", "--replicas", "1", s.clientAddress)
-	n.requireStatus(t, 200, "PUT", "/v1/kv/key", "a")
+	n.RequireStatus(t, 200, "PUT", "/v1/kv/key", "a")
 	require.Contains(t, c.requireStatus(t, 1, s.getArguments("--cluster-name", "first")...).stderr, "locked")
 	require.Contains(t, c.requireStatus(t, 1, other.getArguments("--http-address", s.httpAddress)...).stderr, "address already in use")
-	require.Equal(t, "a", n.requireStatus(t, 200, "GET", "/v1/kv/key", "").body)
+	require.Equal(t, "a", n.RequireStatus(t, 200, "GET", "/v1/kv/key", "").Body)
 
-	require.NoError(t, s.stop())
+	s.stopProcess(t)
 	require.Contains(t, c.requireStatus(t, 1, s.getArguments("--cluster-name", "second")...).stderr, "belongs to another cluster")
 }
 

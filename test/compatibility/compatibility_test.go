@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -94,8 +93,8 @@ func requireContent(t *testing.T, execute executeFunc) {
 }
 
 func connectClient(t *testing.T, c *clustertest.Cluster) executeFunc {
-	store := c.NewClient()
-	return func(message *onelogv1.Request) *onelogv1.Response { return store.Do(t.Context(), message) }
+	store, ctx := c.NewClient(), devtest.NewContext(t)
+	return func(message *onelogv1.Request) *onelogv1.Response { return store.Do(ctx, message) }
 }
 
 func runOnFixtures(t *testing.T, test func(t *testing.T, fixture string)) {
@@ -118,14 +117,14 @@ func TestDataDirectory_OpensWithAllContent(t *testing.T) {
 			DataDirectory: directory, ClusterName: clusterName, PeerListenAddress: "127.0.0.1:0", LogSegmentSize: 1 << 20,
 		})
 		require.NoError(t, err)
-		ctx, stop := context.WithCancel(t.Context())
+		ctx, stop := context.WithCancel(devtest.NewContext(t))
 		stopped := make(chan error)
 		go func() { stopped <- opened.Run(ctx) }()
 		defer func() {
 			stop()
 			require.NoError(t, <-stopped)
 		}()
-		require.Eventually(t, opened.IsReady, time.Minute, 10*time.Millisecond)
+		devtest.WaitUntil(t, "the node is ready", opened.IsReady)
 
 		status, err := opened.GetService().GetStatus(ctx, &nodev1.GetStatusRequest{})
 		require.NoError(t, err)
@@ -133,8 +132,13 @@ func TestDataDirectory_OpensWithAllContent(t *testing.T) {
 			require.Greater(t, replica.RecoveredFlushedIndex, uint64(1), "the fixture must have records in tables")
 			require.NotZero(t, replica.ReplayedEntryCount, "the fixture must have records in the log")
 		}
-		requireContent(t, func(message *onelogv1.Request) *onelogv1.Response {
-			return opened.Execute(ctx, keyspace.GetShard(keyspace.GetSlot(message.Operations[0].Key), shardCount), message)
+		// The payments have idempotency keys, and no key is read after its only put.
+		requireContent(t, func(message *onelogv1.Request) (response *onelogv1.Response) {
+			devtest.WaitUntil(t, "a final response", func() bool {
+				response = opened.Execute(ctx, keyspace.GetShard(keyspace.GetSlot(message.Operations[0].Key), shardCount), message.CloneVT())
+				return !request.IsTransient(response)
+			})
+			return response
 		})
 	})
 }

@@ -46,7 +46,7 @@ func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func(
 		group.Go(func() error {
 			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
 				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
-					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration)
+					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration, "--timeout", devtest.GetTimeout(t).String())
 				if err := checkBenchRun(bench); err != nil {
 					return err
 				}
@@ -62,14 +62,15 @@ func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func(
 
 func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	released, current := buildReleasedBinary(t), devtest.BuildBinary(t)
-	// Nodes and commands start through this link.
+	// Nodes start through this link.
 	link := filepath.Join(t.TempDir(), "onelog")
-	selectBinary := func(binary string) {
-		require.NoError(t, os.RemoveAll(link))
-		require.NoError(t, os.Symlink(binary, link))
-	}
-	selectBinary(released)
+	require.NoError(t, os.Symlink(released, link))
 	c := clustertest.Start(t, devcluster.Options{Binary: link})
+	selectBinary := func(binary string) {
+		require.NoError(t, os.Remove(link))
+		require.NoError(t, os.Symlink(binary, link))
+		c.CommandBinary = binary
+	}
 	restartNode := func(nodeID uint32, binary string) *cluster.Status {
 		require.NoError(t, c.Terminate(nodeID))
 		selectBinary(binary)
@@ -140,6 +141,7 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	selectBinary(current)
 	require.Contains(t, c.RequireSuccess("status"), refusal)
 	c.RequireFailure(refusal, "node", "add", empty.Endpoints[0])
+	empty.CommandBinary = current
 	empty.RequireFailure(refusal, "restore", backupDirectory, "--replicas", "1")
 	restartNode(5, current)
 	c.RequireSuccess("verify")

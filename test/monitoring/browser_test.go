@@ -20,6 +20,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 // browserTab records what its page requests, and the errors that the browser reports.
@@ -42,7 +43,7 @@ func openBrowserTab(t *testing.T) *browserTab {
 		process.Kill()
 		process.Cleanup()
 	})
-	browser := rod.New().ControlURL(controlURL).Context(t.Context())
+	browser := rod.New().ControlURL(controlURL).Context(devtest.NewContext(t))
 	require.NoError(t, browser.Connect())
 	tab := &browserTab{t: t}
 	tab.page, err = browser.Page(proto.TargetCreateTarget{})
@@ -67,14 +68,24 @@ func (b *browserTab) waitForText(selector, pattern string) {
 		text, err := b.page.Eval(`(selector) => { const e = document.querySelector(selector); return e?.checkVisibility() ? e.innerText : "" }`, selector)
 		require.NoError(c, err)
 		require.Regexp(c, pattern, text.Value.Str())
-	}, waitTimeout, 100*time.Millisecond, selector)
+	}, devtest.GetTimeout(b.t), 100*time.Millisecond, selector)
+}
+
+func (b *browserTab) evaluateCondition(expression string) bool {
+	b.t.Helper()
+	result, err := b.page.Eval("() => " + expression)
+	require.NoError(b.t, err)
+	return result.Value.Bool()
 }
 
 func (b *browserTab) requireTrue(expression string) {
 	b.t.Helper()
-	result, err := b.page.Eval("() => " + expression)
-	require.NoError(b.t, err)
-	require.True(b.t, result.Value.Bool(), expression)
+	require.True(b.t, b.evaluateCondition(expression), expression)
+}
+
+func (b *browserTab) waitForExpression(expression string) {
+	b.t.Helper()
+	devtest.WaitUntil(b.t, expression, func() bool { return b.evaluateCondition(expression) })
 }
 
 func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
@@ -86,7 +97,9 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 	tab.waitForText("#verdict", "^All shards healthy$")
 	tab.waitForText("#cluster-name", "^"+markup+"$")
 	tab.waitForText("#write-rate", "^0$")
-	tab.requireTrue(`document.querySelector("b") === null && document.querySelectorAll("#shard-map .healthy").length === 9`)
+	tab.requireTrue(`document.querySelector("b") === null`)
+	// An election can follow the verdict above, so this reads the verdict and the map of one rendering.
+	tab.waitForExpression(`document.querySelector("#verdict").innerText === "All shards healthy" && document.querySelectorAll("#shard-map .healthy").length === 9`)
 	tab.requireTrue(`getComputedStyle(document.querySelector("#shard-map")).display === "flex"`)
 
 	load := nodes.StartLoad()
@@ -118,7 +131,7 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 	tab.waitForText("#verdict", "^All shards healthy$")
 	tab.waitForText("#stale", "^$")
 
-	empty, err := nodes.AddNode(t.Context())
+	empty, err := nodes.AddNode(devtest.NewContext(t))
 	require.NoError(t, err)
 	require.NoError(t, tab.page.Navigate("http://"+empty.HTTPAddress))
 	tab.waitForText("#verdict", "knows no cluster")

@@ -5,7 +5,6 @@ package monitoring_test
 import (
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,31 +23,20 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-const waitTimeout = time.Minute
-
 func TestMain(m *testing.M) { devtest.RunMain(m) }
 
-func fetchPath(t require.TestingT, node devcluster.Node, config *tls.Config, path string) (statusCode int, body string) {
-	scheme := "http://"
-	if config != nil {
-		scheme = "https://"
-	}
-	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}, Timeout: waitTimeout}
-	response, err := httpClient.Get(scheme + node.HTTPAddress + path)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return response.StatusCode, string(content)
+// fetchPath returns the body of a reply with expectedStatus.
+func fetchPath(t *testing.T, expectedStatus int, node devcluster.Node, config *tls.Config, path string) string {
+	httpClient := devtest.NewHTTPClient(node.HTTPAddress, config)
+	defer httpClient.Client.CloseIdleConnections()
+	return httpClient.RequireStatus(t, expectedStatus, "GET", path, "").Body
 }
 
 // sumMetrics returns the sum over nodes of each series, by name with labels.
-func sumMetrics(t require.TestingT, config *tls.Config, nodes ...devcluster.Node) map[string]float64 {
+func sumMetrics(t *testing.T, config *tls.Config, nodes ...devcluster.Node) map[string]float64 {
 	sums := map[string]float64{}
 	for _, node := range nodes {
-		statusCode, body := fetchPath(t, node, config, "/metrics")
-		require.Equal(t, http.StatusOK, statusCode, body)
-		for line := range strings.Lines(body) {
+		for line := range strings.Lines(fetchPath(t, http.StatusOK, node, config, "/metrics")) {
 			if separator := strings.LastIndexByte(line, ' '); line[0] != '#' {
 				value, err := strconv.ParseFloat(strings.TrimSpace(line[separator:]), 64)
 				require.NoError(t, err, line)
@@ -112,18 +99,17 @@ func TestMetrics_FollowLoadAndALostMajority(t *testing.T) {
 		return sums[fmt.Sprintf("onelog_request_stage_duration_seconds_%s{stage=%q,type=%q}", suffix, stage, requestType)]
 	}
 	var sums map[string]float64
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
+	ctx := devtest.NewContext(t)
+	devtest.WaitUntil(t, "a sampled write, a sampled read and one leader per shard", func() bool {
 		for range 100 {
-			_, err := store.Increment(t.Context(), "{a}/counter", 1)
-			require.NoError(c, err)
-			_, err = store.ScanPage(t.Context(), "{a}/", "", 1, client.WithConsistency(client.Linearizable))
-			require.NoError(c, err)
+			_, err := store.Increment(ctx, "{a}/counter", 1)
+			require.NoError(t, err)
+			_, err = store.ScanPage(ctx, "{a}/", "", 1, client.WithConsistency(client.Linearizable))
+			require.NoError(t, err)
 		}
-		sums = sumMetrics(c, nil, nodes.GetNodes()...)
-		require.Positive(c, getStage(sums, "count", "write", "total"))
-		require.Positive(c, getStage(sums, "count", "read", "total"))
-		require.EqualValues(c, shardCount+1, sums["onelog_leaders"])
-	}, waitTimeout, time.Millisecond)
+		sums = sumMetrics(t, nil, nodes.GetNodes()...)
+		return getStage(sums, "count", "write", "total") > 0 && getStage(sums, "count", "read", "total") > 0 && sums["onelog_leaders"] == shardCount+1
+	})
 
 	for requestType, stages := range map[string][]string{"write": {"queue", "commit"}, "read": {"queue", "engine_read", "read_confirmation"}} {
 		stageSum := 0.0
@@ -148,17 +134,18 @@ func TestMetrics_FollowLoadAndALostMajority(t *testing.T) {
 
 	require.NoError(t, nodes.Kill(2))
 	require.NoError(t, nodes.Kill(3))
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		require.EqualValues(c, shardCount+1, sumMetrics(c, nil, nodes.GetNodes()[0])["onelog_leaderless_shards"])
-	}, waitTimeout, 100*time.Millisecond)
+	devtest.WaitUntil(t, "every shard is reported as leaderless", func() bool {
+		return sumMetrics(t, nil, nodes.GetNodes()[0])["onelog_leaderless_shards"] == shardCount+1
+	})
 }
 
 func TestStatusPage_RequiresAnAdministratorUnderTLS(t *testing.T) {
 	nodes, loadConfig := startSecureCluster(t)
-	statusCode, body := fetchPath(t, nodes.GetNodes()[0], loadConfig("reader"), "/")
-	require.Equal(t, http.StatusForbidden, statusCode, body)
-	statusCode, body = fetchPath(t, nodes.GetNodes()[0], loadConfig("admin"), "/")
-	require.Equal(t, http.StatusOK, statusCode, body)
-	require.Contains(t, body, nodes.GetNodes()[2].ClientAddress)
-	require.NotContains(t, body, "unreachable")
+	fetchPath(t, http.StatusForbidden, nodes.GetNodes()[0], loadConfig("reader"), "/")
+	// The page shows one poll, in which a stalled node is unreachable.
+	devtest.WaitUntil(t, "the page shows no unreachable node", func() bool {
+		body := fetchPath(t, http.StatusOK, nodes.GetNodes()[0], loadConfig("admin"), "/")
+		require.Contains(t, body, nodes.GetNodes()[2].ClientAddress)
+		return !strings.Contains(body, "unreachable")
+	})
 }

@@ -1,6 +1,7 @@
 package devtest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/retry"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -33,10 +35,17 @@ func (c RetryingConnection) Invoke(ctx context.Context, method string, in, out a
 			write.Idempotency, in = newIdempotency(), write
 		}
 	}
-	return repeatAttempt(ctx, func() (isFinal bool, err error) {
-		err = c.ClientConnInterface.Invoke(ctx, method, in, out, options...)
-		return !IsTransientError(err), err
+	var finalError error
+	err := retry.Run(ctx, func() error {
+		err := c.ClientConnInterface.Invoke(ctx, method, in, out, options...)
+		if IsTransientError(err) {
+			return err
+		}
+		// A wrapped error would change the message of its status.
+		finalError = err
+		return nil
 	})
+	return cmp.Or(err, finalError)
 }
 
 // NewStream implements grpc.ClientConnInterface.

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/retry"
 )
 
 // IdempotencyKeyHeader carries the identity of an HTTP write.
@@ -72,11 +74,11 @@ func (c HTTPClient) Send(ctx context.Context, method, path, body string, headers
 	if (method == http.MethodPut || method == http.MethodDelete) && !hasAnyHeader(headers, IdempotencyKeyHeader, "If-Match", "If-None-Match") {
 		headers = slices.Concat(headers, []string{IdempotencyKeyHeader, rand.Text()})
 	}
-	err = repeatAttempt(ctx, func() (isFinal bool, err error) {
+	err = retry.Run(ctx, func() (err error) {
 		if reply, err = c.SendOnce(ctx, method, path, strings.NewReader(body), headers...); err == nil && reply.IsTransient() {
 			err = fmt.Errorf("status %d: %.300s", reply.Status, reply.Body)
 		}
-		return err == nil, err
+		return err
 	})
 	return reply, err
 }

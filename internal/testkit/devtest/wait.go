@@ -2,7 +2,6 @@ package devtest
 
 import (
 	"context"
-	"errors"
 	"math"
 	"testing"
 	"time"
@@ -53,18 +52,5 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for ctx := NewContext(t); !condition(); {
 		require.NoError(t, clock.Sleep(ctx, pollInterval), "wait until: %s", description)
-	}
-}
-
-// repeatAttempt calls attempt until its result is final or ctx ends, and returns its last error.
-func repeatAttempt(ctx context.Context, attempt func() (isFinal bool, err error)) error {
-	for {
-		isFinal, err := attempt()
-		if isFinal {
-			return err
-		}
-		if sleepErr := clock.Sleep(ctx, pollInterval); sleepErr != nil {
-			return errors.Join(err, sleepErr)
-		}
 	}
 }
