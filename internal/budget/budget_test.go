@@ -151,3 +151,18 @@ func TestStallTimer_FiresOnlyWithoutProgressWhileAnotherConnectionIsStarved(t *t
 		<-stalls
 	})
 }
+
+// A pause of the process, however long, makes a timer expire once.
+func TestStallTimer_CountsAPauseOfTheProcessAsOneTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pools, stalls := NewPools(0), make(chan struct{}, 1)
+		timer := &StallTimer{Connection: pools.NewConnection(), OnStall: func() { stalls <- struct{}{} }}
+		require.True(t, timer.Connection.Results.TryAcquire(pools.Results.GetLimit()))
+		pools.NewConnection().Results.AcquireAsync(t.Context(), mebibyte, func(error) {})
+		timer.Restart()
+		timer.checkStall()
+		resumeTime := time.Now()
+		<-stalls
+		require.Equal(t, StallTimeout*7/8, time.Since(resumeTime))
+	})
+}

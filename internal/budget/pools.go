@@ -9,7 +9,9 @@ const (
 	// TransferUnit is the number of bytes that count as progress.
 	TransferUnit = 256 << 10
 	// StallTimeout is the time without progress after which a connection is stalled.
-	StallTimeout = 2 * time.Second
+	StallTimeout = stallTickCount * stallTickInterval
+	// That time is counted in ticks, so that a pause of this process counts as one tick against its clients.
+	stallTickCount, stallTickInterval = 8, 250 * time.Millisecond
 
 	// One complete message shows that a client sends. To show that it reads, its results must exceed
 	// the kernel's send buffer of 4 MiB. Each is charged at twice its size, as a reservation and as a response.
@@ -63,16 +65,18 @@ type StallTimer struct {
 	mutex   sync.Mutex
 	timer   *time.Timer
 	isArmed bool
+	// tickCount counts the ticks since Restart.
+	tickCount int
 }
 
 // Restart begins a transfer, or records TransferUnit bytes of progress.
 func (t *StallTimer) Restart() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isArmed = true; t.timer == nil {
-		t.timer = time.AfterFunc(StallTimeout, t.checkStall)
+	if t.isArmed, t.tickCount = true, 0; t.timer == nil {
+		t.timer = time.AfterFunc(stallTickInterval, t.checkStall)
 	} else {
-		t.timer.Reset(StallTimeout)
+		t.timer.Reset(stallTickInterval)
 	}
 }
 
@@ -88,9 +92,10 @@ func (t *StallTimer) Stop() {
 
 func (t *StallTimer) checkStall() {
 	t.mutex.Lock()
-	mustClose := t.isArmed && t.Connection.IsStarvingOthers()
+	t.tickCount++
+	mustClose := t.isArmed && t.tickCount%stallTickCount == 0 && t.Connection.IsStarvingOthers()
 	if t.isArmed && !mustClose {
-		t.timer.Reset(StallTimeout)
+		t.timer.Reset(stallTickInterval)
 	}
 	t.mutex.Unlock()
 	if mustClose {
