@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/discovery"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
@@ -36,6 +37,7 @@ func TestFindCluster_RefusesSlowEndpointOfAnotherCluster(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { second.Nodes[1].Process.SetPaused(false) })
 		_, err := finder.FindCluster(t.Context(), []string{servertest.GetAddress(1), "other"})
 		require.ErrorContains(t, err, "different clusters")
+		require.True(t, retry.IsPermanent(err))
 	})
 }
 
