@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -42,11 +43,8 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstandingBytes < 0 {
 		return nil, fmt.Errorf("MaxOutstandingBytes %d is negative", config.MaxOutstandingBytes)
 	}
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, router.MinSessionLifetime)
-		defer cancel()
-	}
+	ctx, cancel := clock.WithDefaultTimeout(ctx, router.MinSessionLifetime)
+	defer cancel()
 	dialer := config.getDialer()
 	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {

@@ -35,6 +35,8 @@ const (
 	// asked to forward to it. relayDuration is how long that decision holds.
 	relayDelay    = 450 * time.Millisecond
 	relayDuration = time.Second
+	// relayTimeout bounds one attempt through a relay, which may have lost the leader too.
+	relayTimeout = 5 * time.Second
 )
 
 // probeReplicas asks the next replica who leads the shard, if a probe is due.

@@ -214,7 +214,11 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 		var storage [maxFramingSize]byte
 		suffix := appendVarintField(storage[:0], rpc.RequestIDField, a.id)
 		if a.call.deadline != 0 {
-			suffix = appendVarintField(suffix, rpc.RequestTimeoutField, uint64(request.ConvertTimeout(a.call.deadline-now)))
+			timeout := a.call.deadline - now
+			if a.allowsForwarding {
+				timeout = min(timeout, relayTimeout)
+			}
+			suffix = appendVarintField(suffix, rpc.RequestTimeoutField, uint64(request.ConvertTimeout(timeout)))
 		}
 		buffer = protowire.AppendTag(buffer, rpc.BatchRequestsField, protowire.BytesType)
 		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+len(suffix)))

@@ -97,7 +97,7 @@ func (e *exchange) startAttempt() {
 		return
 	}
 	if e.message.TimeoutMs != 0 {
-		timeout = min(timeout, e.getRemainingTime(now))
+		timeout = e.getRemainingTime(now)
 	}
 	e.limitForwarded(e.message, e.clientLimit)
 	ctx, cancel := context.WithTimeout(e.batch.ctx, timeout)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 func FuzzDecodeHTTPRequest(f *testing.F) {
@@ -34,7 +35,11 @@ func FuzzDecodeHTTPRequest(f *testing.F) {
 				header.Set(name, value)
 			}
 		}
-		message, timeout, failure := route.decodeRequest(&http.Request{Method: method, URL: parsed, Header: header}, body, true)
+		var message *onelogv1.Request
+		query, timeout, failure := route.parseQuery(parsed.RawQuery)
+		if failure == nil {
+			message, failure = route.decodeRequest(&http.Request{Method: method, URL: parsed, Header: header}, query, body, true)
+		}
 		if failure == nil {
 			_, failure = request.Validate(message)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,13 +90,26 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 	startTime := time.Now()
 	ctx, l := startLease(r.Context(), getHTTPConnection(r))
 	defer l.releaseAll()
-	body, failure := readBody(w, r, route, l)
+	// The timeout also bounds the body's wait for memory. A failure is reported after the body, which keeps the connection usable.
+	query, timeout, queryFailure := route.parseQuery(r.URL.RawQuery)
+	if timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	body, failure := readBody(ctx, w, r, route, l)
 	if failure != nil {
 		s.metrics.http.countResponses(request.NewRefusal(0, failure))
 		refuseBody(w, r, failure)
 		return
 	}
-	message, response := s.executeHTTP(ctx, r, route, body)
+	var message *onelogv1.Request
+	var response *onelogv1.Response
+	if queryFailure != nil {
+		response = request.NewRefusal(0, queryFailure)
+	} else {
+		message, response = s.executeHTTP(ctx, r, route, query, body)
+	}
 	s.metrics.http.observeResponse(response, startTime)
 	// The server resets the deadline for the connection's next request.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
@@ -109,15 +123,10 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) executeHTTP(ctx context.Context, r *http.Request, route *route, body []byte) (*onelogv1.Request, *onelogv1.Response) {
-	message, timeout, failure := route.decodeRequest(r, body, format.GetVersion(s.config.Node.LoadTopology()) >= 2)
+func (s *Server) executeHTTP(ctx context.Context, r *http.Request, route *route, query url.Values, body []byte) (*onelogv1.Request, *onelogv1.Response) {
+	message, failure := route.decodeRequest(r, query, body, format.GetVersion(s.config.Node.LoadTopology()) >= 2)
 	if failure != nil {
 		return nil, request.NewRefusal(0, failure)
-	}
-	if timeout != 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
 	}
 	return message, s.executeRequest(ctx, security.GetPrincipal(r.TLS), message)
 }

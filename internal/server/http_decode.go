@@ -26,11 +26,10 @@ type httpInput struct {
 	hasFormatVersion2 bool
 }
 
-// decodeRequest refuses what it would otherwise ignore, because a misspelled ttl
-// or a dropped condition changes the meaning of a write. The timeout is 0 unless
-// the request names one.
-func (r *route) decodeRequest(httpRequest *http.Request, body []byte, hasFormatVersion2 bool) (*onelogv1.Request, time.Duration, *onelogv1.Error) {
-	query, err := url.ParseQuery(httpRequest.URL.RawQuery)
+// parseQuery refuses what it would otherwise ignore, because a misspelled ttl changes
+// the meaning of a write. The timeout is 0 unless the query names one.
+func (r *route) parseQuery(rawQuery string) (url.Values, time.Duration, *onelogv1.Error) {
+	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return nil, 0, request.NewInvalidError("invalid query: %v", err)
 	}
@@ -46,16 +45,21 @@ func (r *route) decodeRequest(httpRequest *http.Request, body []byte, hasFormatV
 			return nil, 0, failure
 		}
 	}
+	return query, time.Duration(min(timeoutMs, uint64(maxTimeout.Milliseconds()))) * time.Millisecond, nil
+}
+
+// decodeRequest refuses a condition that it would otherwise drop.
+func (r *route) decodeRequest(httpRequest *http.Request, query url.Values, body []byte, hasFormatVersion2 bool) (*onelogv1.Request, *onelogv1.Error) {
 	// The escaped path starts with r.path, so the decoded path does too.
 	input := httpInput{key: []byte(httpRequest.URL.Path[len(r.path):]), body: body, query: query, header: httpRequest.Header, hasFormatVersion2: hasFormatVersion2}
-	if failure = r.checkHeaders(input.header); failure == nil {
+	failure := r.checkHeaders(input.header)
+	if failure == nil {
 		input.preconditions, failure = parsePreconditions(input.header)
 	}
 	if failure != nil {
-		return nil, 0, failure
+		return nil, failure
 	}
-	message, failure := r.decode(input)
-	return message, time.Duration(min(timeoutMs, uint64(maxTimeout.Milliseconds()))) * time.Millisecond, failure
+	return r.decode(input)
 }
 
 func (r *route) checkHeaders(header http.Header) *onelogv1.Error {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -44,20 +45,20 @@ type bodyReader struct {
 }
 
 // readBody returns a body that fits route, once l holds the request's charge.
-func readBody(w http.ResponseWriter, r *http.Request, route *route, l *lease) (body []byte, failure *onelogv1.Error) {
+func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, route *route, l *lease) (body []byte, failure *onelogv1.Error) {
 	if r.ContentLength > route.maxBodySize {
 		return nil, request.NewTooLargeError("body size in bytes", int(r.ContentLength), int(route.maxBodySize))
 	}
 	reader := bodyReader{lease: l, request: r, controller: http.NewResponseController(w), route: route}
 	if r.ContentLength != 0 {
-		if body, failure = reader.readContent(); failure != nil {
+		if body, failure = reader.readContent(ctx); failure != nil {
 			return nil, failure
 		}
 	}
 	charge := route.getCharge(int64(len(body)))
 	if l.requestBytes != 0 {
 		l.connection.memory.Requests.Release(l.requestBytes - charge)
-	} else if err := acquireBytes(r.Context(), l.connection.memory.Requests, charge); err != nil {
+	} else if err := acquireBytes(ctx, l.connection.memory.Requests, charge); err != nil {
 		return nil, newMemoryError(err)
 	}
 	l.requestBytes = charge
@@ -65,7 +66,7 @@ func readBody(w http.ResponseWriter, r *http.Request, route *route, l *lease) (b
 	return body, nil
 }
 
-func (b *bodyReader) readContent() (body []byte, failure *onelogv1.Error) {
+func (b *bodyReader) readContent(ctx context.Context) (body []byte, failure *onelogv1.Error) {
 	b.stallTimer = b.connection.newStallTimer()
 	defer b.stallTimer.Stop()
 	// A deadline that passed after the body would cancel the request's context.
@@ -77,7 +78,7 @@ func (b *bodyReader) readContent() (body []byte, failure *onelogv1.Error) {
 			if b.request.ContentLength < 0 {
 				capacity = min(max(2*int64(len(body)), smallMessageSize), b.route.maxBodySize+1)
 			}
-			if err := b.chargeBuffer(capacity); err != nil {
+			if err := b.chargeBuffer(ctx, capacity); err != nil {
 				return nil, newMemoryError(err)
 			}
 			body = append(make([]byte, 0, capacity), body...)
@@ -101,21 +102,21 @@ func (b *bodyReader) readContent() (body []byte, failure *onelogv1.Error) {
 }
 
 // chargeBuffer covers a buffer of capacity bytes.
-func (b *bodyReader) chargeBuffer(capacity int64) error {
+func (b *bodyReader) chargeBuffer(ctx context.Context, capacity int64) error {
 	memory := b.connection.memory
 	if capacity <= smallMessageSize || b.requestBytes != 0 {
 		return nil
 	}
 	b.stallTimer.Stop()
 	if b.inputBytes == 0 {
-		if err := acquireBytes(b.request.Context(), memory.Input, capacity); err != nil {
+		if err := acquireBytes(ctx, memory.Input, capacity); err != nil {
 			return err
 		}
 	} else if !memory.Input.TryAcquire(capacity - b.inputBytes) {
 		// Chunked bodies that waited for each other's input would deadlock, so this
 		// one finishes within the next stage, as if it had the largest size.
 		charge := b.route.getCharge(b.route.maxBodySize)
-		if err := acquireBytes(b.request.Context(), memory.Requests, charge); err != nil {
+		if err := acquireBytes(ctx, memory.Requests, charge); err != nil {
 			return err
 		}
 		b.requestBytes = charge

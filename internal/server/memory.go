@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -31,7 +32,7 @@ const (
 	// of a request that may have large results. A larger result takes a second hop.
 	forwardedResultSize = 16 << 10
 
-	// memoryTimeout bounds a unary or HTTP request's wait for each budget.
+	// memoryTimeout bounds each wait for a budget of a unary or HTTP request without a deadline.
 	memoryTimeout = time.Minute
 )
 
@@ -93,12 +94,12 @@ func startLease(ctx context.Context, c *connection) (context.Context, *lease) {
 
 func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease) }
 
-// acquireBytes waits for size bytes of account for up to memoryTimeout.
+// acquireBytes waits for size bytes of account.
 func acquireBytes(ctx context.Context, account *budget.Account, size int64) error {
 	if account.TryAcquire(size) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+	ctx, cancel := clock.WithDefaultTimeout(ctx, memoryTimeout)
 	defer cancel()
 	return account.Acquire(ctx, size)
 }

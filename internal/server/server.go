@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node"
@@ -184,11 +185,8 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 
 // attemptRequest tries the local node and then the leader.
 func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView, shard uint32, message *onelogv1.Request) *onelogv1.Response {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, defaultTimeout)
-		defer cancel()
-	}
+	ctx, cancel := clock.WithDefaultTimeout(ctx, defaultTimeout)
+	defer cancel()
 	needsLeader := !request.IsRead(message) || request.GetConsistency(message) == onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	if needsLeader && view.isLedElsewhere(shard) {
 		return s.forwardRequest(ctx, l, view, message)
