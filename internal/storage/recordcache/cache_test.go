@@ -54,7 +54,9 @@ func TestCache_ReturnsOnlyTheOwnersLatestRecord(t *testing.T) {
 }
 
 func TestCache_KeepsCountersAndVersionsButNoTokens(t *testing.T) {
-	require.EqualValues(t, bucketSize, unsafe.Sizeof(bucket{}))
+	// The replay overlay enlarges sync.Mutex, so its size is replaced with that in a release.
+	const releaseMutexSize = 8
+	require.EqualValues(t, bucketSize, unsafe.Sizeof(bucket{})-unsafe.Sizeof(bucket{}.mutex)+releaseMutexSize)
 	cache, owner := New(1<<20), NewOwner()
 	for index := range 1000 {
 		addFlushed(cache, owner, newKey(fmt.Sprint("balance", index)), keyspace.Record{Version: 1, Value: []byte("7")})
