@@ -26,7 +26,7 @@ import (
 func TestMain(m *testing.M) { devtest.RunMain(m) }
 
 func connectAdmin(t *testing.T, c *clustertest.Cluster) *cluster.Client {
-	admin, err := cluster.Connect(t.Context(), c.GetDialer().Dial, c.Endpoints)
+	admin, err := cluster.Connect(devtest.NewContext(t), c.GetDialer().Dial, c.Endpoints)
 	require.NoError(t, err)
 	t.Cleanup(admin.Close)
 	return admin
@@ -35,7 +35,7 @@ func connectAdmin(t *testing.T, c *clustertest.Cluster) *cluster.Client {
 func putLargeValues(t *testing.T, writer *client.Client, count int) (keys []string) {
 	for index := range count {
 		keys = append(keys, fmt.Sprintf("{large}/%03d", index))
-		_, err := writer.Put(t.Context(), keys[index], bytes.Repeat([]byte{byte(index)}, 300<<10))
+		_, err := writer.Put(devtest.NewContext(t), keys[index], bytes.Repeat([]byte{byte(index)}, 300<<10))
 		require.NoError(t, err)
 	}
 	return keys
@@ -43,7 +43,7 @@ func putLargeValues(t *testing.T, writer *client.Client, count int) (keys []stri
 
 func TestRestore_KeepsRecordsOfBackupUnderLoadOnOtherNodeCount(t *testing.T) {
 	t.Parallel()
-	ctx, directory := t.Context(), filepath.Join(t.TempDir(), "backup")
+	ctx, directory := devtest.NewContext(t), filepath.Join(t.TempDir(), "backup")
 	source := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
 	writer := source.NewClient()
 	keys := append(putLargeValues(t, writer, 8), "hold", "\x00\xffbinary")
@@ -152,7 +152,7 @@ func TestStreamRecords_VisitsEachKeyOnceWhenLeaderDies(t *testing.T) {
 		require.EqualValues(t, len(expected), lastVersion)
 		return nil
 	}
-	require.NoError(t, backup.StreamRecords(t.Context(), admin, 1, requireCounter, func(kind keyspace.Kind, key []byte, record keyspace.Record) error {
+	require.NoError(t, backup.StreamRecords(devtest.NewContext(t), admin, 1, requireCounter, func(kind keyspace.Kind, key []byte, record keyspace.Record) error {
 		require.Equal(t, keyspace.KindData, kind)
 		require.Equal(t, byte(len(visited)), record.Value[0])
 		visited = append(visited, string(key))
@@ -161,5 +161,5 @@ func TestStreamRecords_VisitsEachKeyOnceWhenLeaderDies(t *testing.T) {
 	require.Equal(t, expected, visited)
 
 	failure := errors.New("output is full")
-	require.ErrorIs(t, backup.StreamRecords(t.Context(), admin, 1, requireCounter, func(keyspace.Kind, []byte, keyspace.Record) error { return failure }), failure)
+	require.ErrorIs(t, backup.StreamRecords(devtest.NewContext(t), admin, 1, requireCounter, func(keyspace.Kind, []byte, keyspace.Record) error { return failure }), failure)
 }

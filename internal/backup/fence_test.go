@@ -52,7 +52,7 @@ func TestRecover_KeepsUnappliedEntriesOfBestLog(t *testing.T) {
 	killNodes(t, c, 1, 5)
 	writer, payments := c.NewClient(), make([]client.Record, 100)
 	pay := func(payer *client.Client, index int) client.Record {
-		record, err := payer.Increment(t.Context(), fmt.Sprint("balance/", index), 1, client.WithIdempotencyKey(fmt.Sprint("payment/", index)))
+		record, err := payer.Increment(devtest.NewContext(t), fmt.Sprint("balance/", index), 1, client.WithIdempotencyKey(fmt.Sprint("payment/", index)))
 		require.NoError(t, err)
 		return record
 	}
@@ -65,7 +65,7 @@ func TestRecover_KeepsUnappliedEntriesOfBestLog(t *testing.T) {
 
 	reader := c.NewClient()
 	for index, expected := range payments {
-		actual, err := reader.Get(t.Context(), fmt.Sprint("balance/", index))
+		actual, err := reader.Get(devtest.NewContext(t), fmt.Sprint("balance/", index))
 		require.NoError(t, err)
 		require.Equal(t, expected.Version, actual.Version, "balance %d", index)
 		require.Equal(t, expected, pay(reader, index))

@@ -19,6 +19,7 @@ import (
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 const (
@@ -31,7 +32,7 @@ func createBackup(t *testing.T) (source *clustertest.Cluster, directory string) 
 	source = clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: restoredShardCount})
 	writer := source.NewClient()
 	for index := range restoredKeyCount {
-		_, err := writer.Put(t.Context(), fmt.Sprint("key", index), fmt.Append(nil, index))
+		_, err := writer.Put(devtest.NewContext(t), fmt.Sprint("key", index), fmt.Append(nil, index))
 		require.NoError(t, err)
 	}
 	directory = filepath.Join(t.TempDir(), "backup")
@@ -41,7 +42,7 @@ func createBackup(t *testing.T) (source *clustertest.Cluster, directory string) 
 
 // interruptRestore cancels a restore at its call of method that follows callCount others.
 func interruptRestore(t *testing.T, target *clustertest.Cluster, directory, method string, callCount int32) {
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(devtest.NewContext(t))
 	defer cancel()
 	var startedCount atomic.Int32
 	countCall := func(name string) {
@@ -70,7 +71,7 @@ func requireRestored(t *testing.T, target *clustertest.Cluster) {
 	target.WaitHealthy()
 	reader := target.NewClient()
 	for index := range restoredKeyCount {
-		record, err := reader.Get(t.Context(), fmt.Sprint("key", index))
+		record, err := reader.Get(devtest.NewContext(t), fmt.Sprint("key", index))
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprint(index), string(record.Value))
 	}
@@ -134,7 +135,7 @@ func TestRestore_AssignsHigherVersionsThanAnEarlierRestoreOfTheBackup(t *testing
 	for range 2 {
 		target := source.StartEmptyNodes(1)
 		target.RequireSuccess("restore", directory, "--replicas", "1")
-		version, err := target.NewClient().Put(t.Context(), "key0", nil)
+		version, err := target.NewClient().Put(devtest.NewContext(t), "key0", nil)
 		require.NoError(t, err)
 		versions = append(versions, version)
 	}

@@ -53,11 +53,11 @@ func TestBackupAndExport_HaveEveryRecordOfAThrottledShard(t *testing.T) {
 	})
 
 	admin := connectAdmin(t, c)
-	manifest, err := backup.Create(t.Context(), admin, backup.Directory{FS: disk.NewOS(), Path: t.TempDir()}, nil)
+	manifest, err := backup.Create(devtest.NewContext(t), admin, backup.Directory{FS: disk.NewOS(), Path: t.TempDir()}, nil)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, manifest.Shards[0].RecordCount, uint64(len(acknowledgedKeys)))
 	var exported strings.Builder
-	_, err = bulk.Export(t.Context(), admin, &exported, nil)
+	_, err = bulk.Export(devtest.NewContext(t), admin, &exported, nil)
 	require.NoError(t, err)
 	for _, key := range acknowledgedKeys {
 		require.True(t, strings.Contains(exported.String(), key), "the export lacks %s", key)

@@ -19,7 +19,7 @@ func TestNodeCommand_GrowsAndShrinksUnderLoad(t *testing.T) {
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 12})
 	load := c.StartLoad()
 	added := c.StartEmptyNodes(3)
-	_, progress, err := c.RunCommand(append([]string{"node", "add"}, added.Endpoints...)...)
+	_, progress, err := c.RunCommand(append([]string{"node", "add", "--timeout", devtest.GetTimeout(t).String()}, added.Endpoints...)...)
 	require.NoError(t, err, progress)
 	require.Contains(t, progress, "0 replicas to copy, 0 shards to finish")
 	status := c.WaitHealthy()

@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -26,7 +27,7 @@ func interruptInit(t *testing.T, nodes *clustertest.Cluster, joinCount uint32) {
 		}
 		return invoke(ctx, method, request, reply, connection, options...)
 	}
-	_, err := cluster.Initialize(t.Context(), cluster.InitOptions{
+	_, err := cluster.Initialize(devtest.NewContext(t), cluster.InitOptions{
 		Addresses: nodes.Endpoints, ShardCount: 4, ReplicaCount: 3,
 		Dial: func(address string) (*grpc.ClientConn, error) {
 			return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(dropJoin))

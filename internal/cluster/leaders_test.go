@@ -9,6 +9,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
 func TestLeaders_StayOnOneNodeWhenItFailsAndReturns(t *testing.T) {
@@ -29,6 +30,12 @@ func TestLeaders_StayOnOneNodeWhenItFailsAndReturns(t *testing.T) {
 	require.NoError(t, c.Restart(preferredID))
 	waitForOneLeader(isPreferred)
 	c.WaitHealthy()
-	require.Regexp(t, `Shards with spread leaders: +none`, c.RequireSuccess("status", "--check"))
+	var output string
+	devtest.WaitUntil(t, "status --check meets no election", func() bool {
+		var err error
+		output, _, err = c.RunCommand("status", "--check")
+		return err == nil
+	})
+	require.Regexp(t, `Shards with spread leaders: +none`, output)
 	load.Stop()
 }

@@ -20,10 +20,13 @@ import (
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
 
-func getStoreID(t *testing.T, c *clustertest.Cluster, nodeID uint32) uint64 {
-	status, err := c.GetNodeStatus(t.Context(), nodeID)
-	require.NoError(t, err)
-	return status.Node.StoreId
+func getStoreID(t *testing.T, c *clustertest.Cluster, nodeID uint32) (storeID uint64) {
+	devtest.WaitUntil(t, "the node reports its store", func() bool {
+		status, _ := c.GetNodeStatus(t.Context(), nodeID)
+		storeID = status.GetNode().GetStoreId()
+		return storeID != 0
+	})
+	return storeID
 }
 
 func corruptFile(t *testing.T, pattern string) {
@@ -116,7 +119,7 @@ func TestController_ReplacesDeadNodeAndUsesItAgain(t *testing.T) {
 	require.Equal(t, "dead", status.Nodes[nodeID-1].PlacementState)
 	// The moves are followed by leadership transfers, and on a slow disk a poll can meet one twice.
 	devtest.WaitUntil(t, "status --check accepts the dead node", func() bool {
-		output, _, err := c.RunCommand("status", "--check")
+		output, _, err := c.RunCommand("status", "--check", "--timeout", devtest.GetTimeout(t).String())
 		require.Contains(t, output, "unreachable, dead")
 		return err == nil
 	})
@@ -173,7 +176,7 @@ func TestController_KeepsAQuorumOfThreeWhileTwoWipedNodesAreRebuilt(t *testing.T
 	c.RequireSuccess("put", "key", "three disks")
 
 	require.NoError(t, c.Kill(3))
-	c.RequireFailure("deadline exceeded", "put", "--timeout", "3s", "other", "two disks")
+	c.RequireTimeout("deadline exceeded", "put", "--timeout", "3s", "other", "two disks")
 	require.NoError(t, c.Restart(3))
-	require.Contains(t, c.RequireSuccess("get", "--timeout", "1m", "key"), "three disks")
+	require.Contains(t, c.RequireSuccess("get", "key"), "three disks")
 }

@@ -2,7 +2,6 @@ package devcluster_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -11,18 +10,12 @@ import (
 	"runtime"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
-)
-
-const (
-	waitTimeout  = time.Minute
-	pollInterval = 20 * time.Millisecond
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -39,10 +32,10 @@ func TestCluster_ControlsNodesAndKeepsClusterFileCurrent(t *testing.T) {
 	require.NoError(t, cluster.Pause(3))
 	devtest.WaitReady(t, cluster)
 	require.NoError(t, cluster.Resume(3))
-	require.NoError(t, cluster.CheckReadiness(t.Context(), 1))
+	devtest.WaitUntil(t, "node 1 is ready", func() bool { return cluster.CheckReadiness(t.Context(), 1) == nil })
 	require.ErrorContains(t, cluster.Kill(4), "expected 1 to 3")
 
-	added, err := cluster.AddNode(t.Context())
+	added, err := cluster.AddNode(devtest.NewContext(t))
 	require.NoError(t, err)
 	status, err := cluster.GetNodeStatus(t.Context(), added.ID)
 	require.NoError(t, err)
@@ -56,11 +49,11 @@ func TestCluster_ControlsNodesAndKeepsClusterFileCurrent(t *testing.T) {
 
 	require.NoError(t, cluster.CheckProcesses())
 	require.NoError(t, syscall.Kill(added.PID, syscall.SIGKILL))
-	require.Eventually(t, func() bool { return cluster.CheckProcesses() != nil }, waitTimeout, pollInterval)
+	devtest.WaitUntil(t, "the exit is reported", func() bool { return cluster.CheckProcesses() != nil })
 }
 
 func TestStart_ReportsNodeLogWhenNodeExits(t *testing.T) {
-	_, err := devcluster.Start(t.Context(), devcluster.Options{
+	_, err := devcluster.Start(devtest.NewContext(t), devcluster.Options{
 		Binary: devtest.BuildBinary(t), DataDirectory: t.TempDir(), ServerArguments: []string{"--no-such-flag"},
 	})
 	require.ErrorContains(t, err, "unknown flag: --no-such-flag")
@@ -70,7 +63,8 @@ func TestStart_ReportsNodeLogWhenNodeExits(t *testing.T) {
 func startDev(t *testing.T, directory string) (*exec.Cmd, []devcluster.Node) {
 	t.Helper()
 	var output bytes.Buffer
-	dev := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "dev", "--data-dir", directory, "--", "--log-segment-size", "1MiB")
+	dev := exec.CommandContext(t.Context(), devtest.BuildBinary(t),
+		"dev", "--data-dir", directory, "--timeout", devtest.GetTimeout(t).String(), "--", "--log-segment-size", "1MiB")
 	dev.Stdout, dev.Stderr = &output, &output
 	require.NoError(t, dev.Start())
 	t.Cleanup(func() {
@@ -78,18 +72,17 @@ func startDev(t *testing.T, directory string) (*exec.Cmd, []devcluster.Node) {
 		t.Log(output.String())
 	})
 	var nodes []devcluster.Node
-	require.Eventually(t, func() bool {
+	devtest.WaitUntil(t, "the cluster file exists", func() bool {
 		nodes, _ = devcluster.ReadFile(filepath.Join(directory, "cluster.json"))
 		return nodes != nil
-	}, waitTimeout, pollInterval)
+	})
 	return dev, nodes
 }
 
 func runCommand(t *testing.T, endpoint string, arguments ...string) string {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, devtest.BuildBinary(t), append(arguments, "--endpoints", endpoint)...).CombinedOutput()
+	arguments = append(arguments, "--endpoints", endpoint, "--timeout", devtest.GetTimeout(t).String())
+	output, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return string(output)
 }
@@ -129,6 +122,6 @@ func TestDev_ReopensDataAndEndsItsNodes(t *testing.T) {
 	if runtime.GOOS == "linux" {
 		dev, nodes = startDev(t, directory)
 		require.NoError(t, dev.Process.Kill())
-		require.Eventually(t, func() bool { return !isAnyListening(nodes) }, waitTimeout, pollInterval)
+		devtest.WaitUntil(t, "no node listens", func() bool { return !isAnyListening(nodes) })
 	}
 }

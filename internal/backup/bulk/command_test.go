@@ -68,12 +68,13 @@ func requireEqualExports(t *testing.T, expected, actual string) {
 }
 
 func newPipedCommand(t *testing.T, target *clustertest.Cluster, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(t.Context(), devtest.BuildBinary(t), append(arguments, "--endpoints", strings.Join(target.Endpoints, ","))...)
+	return exec.CommandContext(t.Context(), devtest.BuildBinary(t),
+		append(arguments, "--endpoints", strings.Join(target.Endpoints, ","), "--timeout", devtest.GetTimeout(t).String())...)
 }
 
 func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(t *testing.T) {
 	source, target := startCluster(t, devcluster.Options{ShardCount: 8}), startCluster(t, devcluster.Options{ShardCount: 3})
-	ctx, sourceClient, targetClient := t.Context(), source.NewClient(), target.NewClient()
+	ctx, sourceClient, targetClient := devtest.NewContext(t), source.NewClient(), target.NewClient()
 	largeValue := bytes.Repeat([]byte{1}, request.MaxValueSize)
 	values := map[string][]byte{
 		"empty": nil, "\xff\x00binary": {0xfe, 0}, "text\n\"é\u2028": []byte("<\\\r\n>"), strings.Repeat("k", request.MaxKeySize): largeValue,
@@ -125,7 +126,7 @@ func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(
 
 func TestImport_LetsNoStaleVersionOfEitherClusterMatch(t *testing.T) {
 	source, target := startCluster(t, devcluster.Options{ShardCount: 1}), startCluster(t, devcluster.Options{ShardCount: 5})
-	ctx, sourceClient, targetClient := t.Context(), source.NewClient(), target.NewClient()
+	ctx, sourceClient, targetClient := devtest.NewContext(t), source.NewClient(), target.NewClient()
 	putRecord := func(store *client.Client, key, value string) uint64 {
 		version, err := store.Put(ctx, key, []byte(value))
 		require.NoError(t, err)
@@ -196,27 +197,32 @@ func TestImport_ResumesAPipeAfterItsProcessIsKilled(t *testing.T) {
 	require.NoError(t, killed.Start())
 	// The pipe stays open, and gets blocks until a checkpoint covers one.
 	var sent bytes.Buffer
-	require.Eventually(t, func() bool {
+	devtest.WaitUntil(t, "a checkpoint covers a block", func() bool {
 		sent.WriteString(block)
-		_, writeError := stdin.Write([]byte(block))
-		content, readError := os.ReadFile(checkpointPath)
-		return writeError == nil && readError == nil && !bytes.Contains(content, []byte(`"line_count":0,`))
-	}, time.Minute, 100*time.Millisecond)
+		_, err := stdin.Write([]byte(block))
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond) // Limits the size of sent.
+		content, err := os.ReadFile(checkpointPath)
+		return err == nil && !bytes.Contains(content, []byte(`"line_count":0,`))
+	})
 	require.NoError(t, killed.Process.Kill())
 	require.Error(t, killed.Wait())
 
 	sent.WriteString(`{"key":"late","value":"x","ttl":"1h"}` + "\n" + `{"key":"early","value":"x","expires_at":"2001-01-01T00:00:00Z"}`)
 	resumed := newPipedCommand(t, target, "import", "-", "--checkpoint", checkpointPath, "--json")
 	resumed.Stdin = &sent
+	startTime := time.Now()
 	output, err := resumed.Output()
+	endTime := time.Now()
 	require.NoError(t, err)
 	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, string(output))
 	require.Positive(t, summary.SkippedLineCount)
 	require.EqualValues(t, 1, summary.ExpiredCount)
 	target.RequireFailure("not found", "get", "early")
-	late, err := target.NewClient().Get(t.Context(), "late")
+	late, err := target.NewClient().Get(devtest.NewContext(t), "late")
 	require.NoError(t, err)
-	require.WithinDuration(t, time.Now().Add(time.Hour), late.ExpiresAt, 5*time.Minute)
+	const maxDeviation = clock.MaxDeviationMs * time.Millisecond
+	require.WithinRange(t, late.ExpiresAt, startTime.Add(time.Hour-maxDeviation), endTime.Add(time.Hour+maxDeviation))
 }
 
 func TestImport_RequiresAnAdministratorOnlyForVersions(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
@@ -127,13 +127,14 @@ func DecodeJSON[T any](t *testing.T, output string) (value T) {
 // WaitUntil polls the cluster's status until condition holds, and returns that status.
 func (c *Cluster) WaitUntil(description string, condition func(*cluster.Status) bool) (status *cluster.Status) {
 	c.t.Helper()
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		require.NoError(t, c.CheckProcesses())
-		polled, err := cluster.CollectStatus(c.t.Context(), c.GetDialer().Dial, c.Endpoints)
-		require.NoError(t, err)
-		require.True(t, condition(polled), "%+v", polled)
-		status = polled
-	}, devtest.GetTimeout(c.t), 50*time.Millisecond, "wait until %s", description)
+	ctx := devtest.NewContext(c.t)
+	require.NoError(c.t, clock.WaitUntil(ctx, 50*time.Millisecond, func() (err error) {
+		require.NoError(c.t, c.CheckProcesses())
+		if status, err = cluster.CollectStatus(ctx, c.GetDialer().Dial, c.Endpoints); err == nil && !condition(status) {
+			return fmt.Errorf("the status is %+v", status)
+		}
+		return err
+	}), "wait until %s", description)
 	return status
 }
 
