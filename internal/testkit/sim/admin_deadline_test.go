@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -232,10 +231,10 @@ func TestAdminDrain_WaitsForAnElectionButRefusesAnInvalidChangeAtOnce(t *testing
 			}
 			return nil
 		})
-		s.mayHaveDrains.Store(true)
 		s.requireSuccessAfterOutage(s.healNetwork, func(ctx context.Context) error {
 			return callWithNode(ctx, admin, voters[0], adminv1.AdminClient.DrainNodes)
 		})
+		require.NoError(s.t, addKnownNode(s.newAdminContext(), admin, voters[0]))
 	})
 }
 
@@ -291,7 +290,7 @@ func TestAdminInit_WaitsForASilentNodeAndRepeatsLostJoins(t *testing.T) {
 func TestAdminRestore_WaitsForASilentNodeAndRepeatsLostInstallations(t *testing.T) {
 	t.Parallel()
 	runBubble(t, newOptions(), func(s *simulation) {
-		source, directory := clustertest.StartSimulatedNode(s.t, s.options.shardCount), backup.Directory{FS: vfs.NewMem(), Path: "/backup"}
+		source, directory := clustertest.StartSimulatedNode(s.t, s.options.shardCount), backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}
 		_, err := source.Client.Put(s.ctx, "restored", []byte("value"))
 		require.NoError(s.t, err)
 		_, err = backup.Create(s.newAdminContext(), source.Admin, directory, nil)
@@ -316,7 +315,7 @@ func TestAdminBackup_WaitsForALeader(t *testing.T) {
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		s.crashNodes(simdisk.ProcessCrash, s.nodes[:3]...)
 		s.requireSuccessAfterOutage(s.startNodes, func(ctx context.Context) error {
-			_, err := backup.Create(ctx, admin, backup.Directory{FS: vfs.NewMem(), Path: "/backup"}, nil)
+			_, err := backup.Create(ctx, admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}, nil)
 			return err
 		})
 	})
