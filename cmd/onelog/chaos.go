@@ -29,7 +29,8 @@ With --endpoints (ONELOG_ENDPOINTS is ignored), start no cluster and inject noth
 record and check, while you inject faults into an existing test cluster. It must be healthy
 within --recovery-timeout after --duration. The keys "{history-*" and "probe-*" remain in it.
 
-The exit status is 0 only without violations. A check that times out is a violation.`,
+The exit status is 0 only without violations. A wait that times out, or a check that exceeds its step limit, is a violation.
+Timeouts exclude stalls of this host.`,
 		Example: "  onelog chaos --duration 2m --seed 7\n  onelog chaos --endpoints node1.example.com:7401 --duration 10m",
 		Args:    cobra.NoArgs,
 	}
