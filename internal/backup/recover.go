@@ -20,7 +20,11 @@ import (
 // lost majority can have committed without a survivor.
 const membershipGap = 1 << 16
 
-var errNodeNotRunning = errors.New("is not running")
+// These refusals of a plan end when a node has started.
+var (
+	errNodeNotRunning = errors.New("is not running")
+	errNodeStarting   = errors.New("is starting")
+)
 
 // Source is where a recovered shard's data comes from.
 type Source string
@@ -65,7 +69,7 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uin
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if recovery, err = planFromSurvey(ctx, survey, lostNodeIDs, backup); errors.Is(err, errNodeNotRunning) {
+		if recovery, err = planFromSurvey(ctx, survey, lostNodeIDs, backup); errors.Is(err, errNodeNotRunning) || errors.Is(err, errNodeStarting) {
 			return err
 		}
 		return retry.MarkPermanent(err)
@@ -79,6 +83,8 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, lostNodeIDs []u
 			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
 		} else if planner.IsServing(descriptor, survey.Statuses[nodeID]) {
 			return nil, fmt.Errorf("node %d is named as lost, but is running", nodeID)
+		} else if survey.Statuses[nodeID].GetState() == nodev1.NodeStatus_STATE_STARTING {
+			return nil, fmt.Errorf("node %d is named as lost, but %w: wait for it, or stop it", nodeID, errNodeStarting)
 		}
 	}
 	manifest, err := loadRecoveryManifest(survey.Topology, backup)

@@ -333,10 +333,13 @@ func TestAdminRecover_WaitsForSilentNodesAndRefusesALostOneThatAnswersLate(t *te
 			return err
 		})
 
-		// One refused connection is no evidence that a node is lost.
+		// One refused connection is no evidence that a node is lost, and neither is a slow start.
 		s.crashNodes(simdisk.ProcessCrash, s.nodes[:3]...)
 		defer runInBackground(s.ctx, func(context.Context) {
 			time.Sleep(500 * time.Millisecond)
+			for _, machine := range s.nodes[:3] {
+				machine.stallDisk(10*time.Second, isLogFile)
+			}
 			s.startNodes()
 		})()
 		_, err := backup.PlanRecovery(s.newAdminContext(), admin, []uint32{1, 2, 3}, nil)
