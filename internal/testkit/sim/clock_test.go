@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -127,11 +128,10 @@ func (s *simulation) restartAll(offset time.Duration) {
 func (s *simulation) acceptClocks(offset time.Duration) {
 	s.t.Helper()
 	setClocks(offset, s.nodes...)
-	admin, err := cluster.Connect(s.ctx, s.adminDialer.Dial, s.getEndpoints())
-	require.NoError(s.t, err)
-	defer admin.Close()
-	_, err = admin.AcceptWallClocks(s.ctx)
-	require.NoError(s.t, err)
+	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+		_, err := admin.AcceptWallClocks(ctx)
+		return err
+	}))
 }
 
 func TestClockStep_ThatIsBelievedRepeatsNoPaymentAndBlocksNoSession(t *testing.T) {
@@ -164,7 +164,7 @@ func TestClockStep_ThatIsBelievedRepeatsNoPaymentAndBlocksNoSession(t *testing.T
 				require.Empty(s.t, s.applyAsLeader(wiped, newGet(shortKey, linearizable)).Results[0].Value)
 				require.NotEmpty(s.t, s.applyAsLeader(wiped, newGet(newKey, linearizable)).Results[0].Value)
 				requireReplay()
-				require.NoError(s.t, s.compareReplicas())
+				s.waitUntil(recoveryTimeout, "checksums of all replicas", s.compareReplicas)
 			})
 		})
 	}

@@ -59,15 +59,19 @@ func TestClone_OfTheOnlyNodeLeadsNoRequestToTheOriginal(t *testing.T) {
 				clone := s.startCopy(original, true, clonedHosts...)
 				time.Sleep(3 * time.Second)
 				store := onelogv1.NewKVClient(clone.connection)
-				routing, err := store.GetRouting(s.ctx, &onelogv1.GetRoutingRequest{})
-				require.NoError(s.t, err)
-				require.Equal(s.t, clone.getClientAddress(), routing.Nodes[0].ClientAddress)
-				_, err = store.Put(s.ctx, &onelogv1.PutRequest{Key: key, Value: []byte("clone")})
-				require.NoError(s.t, err)
+				s.waitUntil(rejoinLimit, "a put on the clone", func() error {
+					routing, err := store.GetRouting(s.ctx, &onelogv1.GetRoutingRequest{})
+					if err != nil {
+						return err
+					}
+					require.Equal(s.t, clone.getClientAddress(), routing.Nodes[0].ClientAddress)
+					_, err = store.Put(s.ctx, &onelogv1.PutRequest{Key: key, Value: []byte("clone")})
+					return err
+				})
 
 				original.startProcess()
 				s.waitUntilHealthy()
-				_, err = cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), s.adminDialer.Dial, []string{clone.getClientAddress()})
+				_, err := cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), s.adminDialer.Dial, []string{clone.getClientAddress()})
 				require.Error(s.t, err)
 				require.Equal(s.t, "original", s.readValue(key))
 			})

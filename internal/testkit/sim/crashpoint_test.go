@@ -162,9 +162,9 @@ func TestSnapshotInstallation_SurvivesACrashAtEveryOperation(t *testing.T) {
 // The controller erases the removed replica and creates a new one by snapshot.
 func TestReplicaRemoval_SurvivesACrashAtEveryOperation(t *testing.T) {
 	runAtEveryCrashPoint(t, func(c *crashPoint) {
-		leader, target := c.createLoadedCluster()
+		_, target := c.createLoadedCluster()
 		c.armTarget(target)
-		require.NoError(c.t, leader.removeReplica(testedShard, target))
+		c.requireRemoval(testedShard, target)
 		c.verifyRecovery(target)
 	})
 }

@@ -11,8 +11,8 @@
 // choices, and all latencies and torn writes. It does not determine the order
 // of goroutines within one instant, select, map iteration, or the identifiers
 // and timeouts that Raft, gRPC, Pebble and the nodes draw from global random
-// sources. A failure that depends on those recurs only in some runs of its
-// seed: repeat it with -count.
+// sources. Under the overlay of tools/replay, REPLAY_SEED determines those too,
+// and the command that a failure prints repeats it exactly.
 //
 // Simulated time advances only while every goroutine is blocked on a channel,
 // timer, sync.Cond or sync.WaitGroup. A goroutine that spins or waits for a

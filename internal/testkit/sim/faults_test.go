@@ -322,7 +322,8 @@ func (i *injection) removeRandomReplica() {
 // drainTarget moves the target's replicas away, and later back. The cluster
 // refuses that unless it has a spare node.
 func (i *injection) drainTarget() {
-	i.logEvent("drain %s: error %v", i.target.host, i.drainNode(i.target))
+	const timeout = 2 * time.Second // An overlapping fault may leave the metadata group without a leader.
+	i.logEvent("drain %s: error %v", i.target.host, i.drainNode(timeout, i.target))
 	time.Sleep(i.duration)
-	_ = i.addNodes(i.target.getClientAddress()) // healAndVerify repeats it.
+	_ = i.addNodes(timeout, i.target.getClientAddress()) // healAndVerify repeats it.
 }

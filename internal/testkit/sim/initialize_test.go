@@ -69,10 +69,13 @@ func TestInit_GivesANodeThatRestartedBeforeItsJoinNoVoteWithoutAComparison(t *te
 		restarted.requireStatus()
 		ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
 		defer cancel()
-		topology, err := s.nodes[0].getService().GetTopology(ctx, &nodev1.Empty{})
-		require.NoError(s.t, err)
-		_, err = restarted.getService().Join(ctx, &nodev1.JoinRequest{Topology: topology, NodeId: restarted.id, Bootstrap: true})
-		require.NoError(s.t, err)
+		s.waitUntil(rejoinLimit, restarted.host+" to join", func() error {
+			topology, err := s.nodes[0].getService().GetTopology(ctx, &nodev1.Empty{})
+			if err == nil {
+				_, err = restarted.getService().Join(ctx, &nodev1.JoinRequest{Topology: topology, NodeId: restarted.id, Bootstrap: true})
+			}
+			return err
+		})
 		time.Sleep(10 * time.Second)
 		require.NotEmpty(s.t, findReplica(restarted.requireStatus(), testedShard).WaitReason)
 

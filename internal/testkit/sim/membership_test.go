@@ -12,7 +12,7 @@ import (
 )
 
 func (s *simulation) drainAndWait(target *simNode) {
-	require.NoError(s.t, s.drainNode(target))
+	require.NoError(s.t, s.drainNode(recoveryTimeout, target))
 	s.waitUntil(recoveryTimeout, "no replica on the drained node", func() error {
 		if replicas := target.requireStatus().Replicas; len(replicas) > 0 {
 			return fmt.Errorf("%s has %v", target.host, replicas)
@@ -62,7 +62,7 @@ func TestMembership_ChangesOnlyWithAMajorityAndExcludesARemovedReplica(t *testin
 		require.EqualValues(s.t, 1, oldReplica.Membership.Version)
 
 		backup := removed.getDisk().Clone()
-		require.NoError(s.t, leader.removeReplica(testedShard, removed))
+		s.requireRemoval(testedShard, removed)
 		before := s.waitUntilBalanced()
 		require.Greater(s.t, findReplica(before.statuses[removed], testedShard).ReplicaId, oldReplica.ReplicaId)
 		s.applyRequest(newPut(key, "new"))
@@ -104,7 +104,7 @@ func runOutdatedMembershipScenario(t *testing.T, options options, wipedCount int
 		leader := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
 		others := s.getOtherNodes(leader)
 		outdated, readded, wiped := others[0], others[1], others[2:2+wipedCount]
-		require.NoError(s.t, leader.removeReplica(keyspace.MetadataShard, readded))
+		s.requireRemoval(keyspace.MetadataShard, readded)
 		time.Sleep(20 * time.Millisecond)
 		s.fabric.Block(getHosts(leader), getHosts(outdated))
 		s.waitUntil(recoveryTimeout, "a new voter, and a flush of the outdated membership", func() error {

@@ -19,25 +19,16 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// runAsOperator passes a survey of all reachable nodes to action.
-func (s *simulation) runAsOperator(action func(*cluster.Client, *cluster.Survey) error) error {
-	admin, err := cluster.Connect(s.ctx, s.adminDialer.Dial, s.getEndpoints())
-	if err != nil {
-		return err
-	}
-	defer admin.Close()
-	return action(admin, admin.TakeSurvey(s.ctx))
-}
-
 // trustDisks overrides all waits, once the replica of testedShard on machine waits.
 func (s *simulation) trustDisks(machine *simNode) {
 	s.t.Helper()
 	s.waitUntil(rejoinLimit, "waiting replicas", func() error {
-		return s.runAsOperator(func(admin *cluster.Client, survey *cluster.Survey) error {
+		return s.runAsOperator(s.ctx, rejoinLimit, func(ctx context.Context, admin *cluster.Client) error {
+			survey := admin.TakeSurvey(ctx)
 			if replica := findReplica(survey.Statuses[machine.id], testedShard); replica.GetWaitReason() == "" {
 				return fmt.Errorf("%s has %v", machine.host, replica)
 			}
-			return admin.TrustDisks(s.ctx, survey, survey.ListWaitingReplicas(nil))
+			return admin.TrustDisks(ctx, survey, survey.ListWaitingReplicas(nil))
 		})
 	})
 }
@@ -46,7 +37,8 @@ func (s *simulation) trustDisks(machine *simNode) {
 // and it has lost so many replicas that no comparison can finish.
 func (s *simulation) trustDisksOfReducedShards(ctx context.Context) {
 	for clock.Sleep(ctx, 5*time.Second) == nil {
-		_ = s.runAsOperator(func(admin *cluster.Client, survey *cluster.Survey) error {
+		_ = s.runAsOperator(ctx, rejoinLimit, func(ctx context.Context, admin *cluster.Client) error {
+			survey := admin.TakeSurvey(ctx)
 			waiting := slices.DeleteFunc(survey.ListWaitingReplicas(nil), func(replica cluster.ShardProblem) bool {
 				report, voterCount, lostCount := &survey.Shards[replica.ShardID], 0, 0
 				for _, member := range report.Membership.Members {
@@ -162,11 +154,11 @@ func TestDivergence_StopsTheShardUntilOneHistoryIsErased(t *testing.T) {
 		s.waitUntil(rejoinLimit, "a divergent verdict", func() error {
 			// The witnesses must reach the leader, but the leadership returns to the copyset's successor.
 			_ = outdated[0].transferLeadership(testedShard, outdated[1])
-			return s.runAsOperator(func(admin *cluster.Client, survey *cluster.Survey) error {
-				if !slices.ContainsFunc(survey.GetStatus().DivergedReplicas, func(replica cluster.ShardProblem) bool { return replica.ShardID == testedShard }) {
+			return s.runAsOperator(s.ctx, rejoinLimit, func(ctx context.Context, admin *cluster.Client) error {
+				if !slices.ContainsFunc(admin.TakeSurvey(ctx).GetStatus().DivergedReplicas, func(replica cluster.ShardProblem) bool { return replica.ShardID == testedShard }) {
 					return errors.New("the status has no diverged replica")
 				}
-				require.Equal(s.t, cluster.VerdictDivergent, admin.VerifyShard(s.ctx, testedShard).Verdict)
+				require.Equal(s.t, cluster.VerdictDivergent, admin.VerifyShard(ctx, testedShard).Verdict)
 				return nil
 			})
 		})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -58,13 +59,12 @@ func TestStreamRecords_ReadsThrottledShard(t *testing.T) {
 		key := s.getKey(testedShard, "key")
 		s.applyRequest(newPut(key, "acknowledged"))
 		s.throttleShard()
-		admin, err := cluster.Connect(s.ctx, s.adminDialer.Dial, s.getEndpoints())
-		require.NoError(s.t, err)
-		defer admin.Close()
 		values := map[string]string{}
-		require.NoError(s.t, backup.StreamRecords(s.ctx, admin, testedShard, func(uint64) error { return nil }, func(_ keyspace.Kind, key []byte, record keyspace.Record) error {
-			values[string(key)] = string(record.Value)
-			return nil
+		require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+			return backup.StreamRecords(ctx, admin, testedShard, func(uint64) error { return nil }, func(_ keyspace.Kind, key []byte, record keyspace.Record) error {
+				values[string(key)] = string(record.Value)
+				return nil
+			})
 		}))
 		require.Equal(s.t, "acknowledged", values[string(key)])
 		for _, machine := range s.nodes {

@@ -126,7 +126,7 @@ func TestDrain_ThatShrinksTheMetadataGroupLeavesNoPlaceholder(t *testing.T) {
 	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
 		leader := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
 		leader.stallDisk(3*time.Second, func(path string) bool { return strings.Contains(path, "topology") })
-		require.NoError(s.t, s.drainNode(s.getOtherNodes(leader)[0]))
+		require.NoError(s.t, s.drainNode(recoveryTimeout, s.getOtherNodes(leader)[0]))
 		s.waitUntil(recoveryTimeout, "three members", func() error {
 			membership := findReplica(leader.requireStatus(), keyspace.MetadataShard).Membership
 			require.False(s.t, slices.ContainsFunc(membership.Members, (*nodev1.Member).IsPlaceholder), "%v", membership)

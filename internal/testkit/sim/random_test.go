@@ -134,7 +134,9 @@ func runSeed(t *testing.T, seed uint64) result {
 func TestSimulation_KeepsPromisesUnderRandomFaults(t *testing.T) {
 	if *seedFlag != 0 {
 		outcome := runSeed(t, *seedFlag)
-		// run-seeds.sh adds up these lines.
+		if !*countersFlag {
+			return
+		}
 		outcome.counters["checked_operation_count"] = uint64(outcome.report.OperationCount)
 		outcome.counters["checked_unknown_write_count"] = uint64(outcome.report.UnknownWriteCount)
 		for name, value := range outcome.counters {

@@ -5,6 +5,8 @@
 #
 # Prints each failure as it occurs, and then the sums of the nodes' counters.
 # Keeps the output of failed seeds only. Exits with status 1 if a seed failed.
+# Each seed is also the REPLAY_SEED of its process, unless that variable is set.
+# OVERLAY=off builds with the unpatched runtime, which preempts goroutines anywhere but replays no failure.
 # TEST selects other tests, and GOFLAGS=-race enables the race detector.
 # TEST_BINARY names the result of "go test -c", for a machine that cannot build it.
 set -euo pipefail
@@ -22,14 +24,19 @@ export output_directory TEST=${TEST:-RandomFaults}
 if [[ -n ${TEST_BINARY:-} ]]; then
 	cp "$TEST_BINARY" "$output_directory/sim.test"
 else
-	go test -C "$(dirname "$0")" -c -o "$output_directory/sim.test" .
+	overlay=
+	if [[ ${OVERLAY:-} != off ]]; then
+		overlay=$(go run -C "$(dirname "$0")/../../../tools/replay" . "$output_directory/overlay")
+	fi
+	go test -C "$(dirname "$0")" -overlay "$overlay" -c -o "$output_directory/sim.test" .
+	rm -rf "$output_directory/overlay"
 fi
 : >"$output_directory/counters"
 : >"$output_directory/failures"
 
 run_seed() {
 	local log=$output_directory/$1.log
-	if GOMAXPROCS=1 "$output_directory/sim.test" -test.run "$TEST" -sim.seed "$1" -sim.stream \
+	if REPLAY_SEED=${REPLAY_SEED:-$1} GOMAXPROCS=1 "$output_directory/sim.test" -test.run "$TEST" -sim.seed "$1" -sim.stream -sim.counters \
 		-sim.watchdog "${WATCHDOG:-2m}" -sim.output "$output_directory" >"$log" 2>&1; then
 		grep '^counter ' "$log" | grep -v _latency_ >>"$output_directory/counters" || true
 		rm "$log"
@@ -48,6 +55,7 @@ rm "$output_directory/sim.test" "$output_directory/counters"
 failure_count=$(wc -l <"$output_directory/failures")
 echo "$(($2 - $1 + 1)) seeds, $((failure_count)) failed, $SECONDS s; output in $output_directory"
 if ((failure_count > 0)); then
-	echo "reproduce with: go test ./internal/testkit/sim -run '$TEST' -sim.seed SEED -count 10 -failfast"
+	echo "reproduce with: ${REPLAY_SEED:+REPLAY_SEED=$REPLAY_SEED }${GOFLAGS:+GOFLAGS='$GOFLAGS' }${OVERLAY:+OVERLAY=$OVERLAY }TEST='$TEST' $0 SEED SEED"
+	echo "SEED.log has the go test command, with the overlay and REPLAY_SEED"
 	exit 1
 fi

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -32,6 +33,7 @@ var (
 	seedFlag     = flag.Uint64("sim.seed", 0, "seed of every simulation; 0 selects the fixed quick set")
 	streamFlag   = flag.Bool("sim.stream", false, "print the logs as they are written, so that a panic does not lose them")
 	debugFlag    = flag.Bool("sim.debug", false, "include debug messages in the logs")
+	countersFlag = flag.Bool("sim.counters", false, "with -sim.seed, print the nodes' counters after the random faults, for run-seeds.sh")
 	outputFlag   = flag.String("sim.output", filepath.Join(os.TempDir(), "onelog-sim"), "directory for the logs and histories of failures")
 	watchdogFlag = flag.Duration("sim.watchdog", 5*time.Minute, "real time after which one simulation counts as hung")
 )
@@ -155,8 +157,21 @@ func printDiagnostics(testName string, s *simulation, outputDirectory string) {
 		fmt.Printf("end of the logs:\n%s", text[max(len(text)-printedLogSize, 0):])
 	}
 	err := errors.Join(os.MkdirAll(outputDirectory, 0o755), os.WriteFile(logPath, []byte(text), 0o644))
-	fmt.Printf("complete logs: %s (error: %v)\nreproduce with: go test ./internal/testkit/sim -run '^%s$' -sim.seed %d\n",
-		logPath, err, strings.ReplaceAll(testName, "/", "$/^"), s.options.seed)
+	fmt.Printf("complete logs: %s (error: %v)\nreproduce with: %s\n", logPath, err, formatReplayCommand(testName, s.options.seed))
+}
+
+// formatReplayCommand returns a command that repeats a simulation. The repetition
+// is exact if this binary was built with the overlay of tools/replay too.
+func formatReplayCommand(testName string, seed uint64) string {
+	command := fmt.Sprintf(`REPLAY_SEED=%s go test -count=1 -overlay "$(go run -C tools/replay . "$(mktemp -d)")"`, cmp.Or(os.Getenv("REPLAY_SEED"), "0"))
+	if build, found := debug.ReadBuildInfo(); found {
+		for _, setting := range build.Settings {
+			if setting.Key == "-tags" || setting.Key == "-race" {
+				command += " " + setting.Key + "=" + setting.Value
+			}
+		}
+	}
+	return fmt.Sprintf("%s ./internal/testkit/sim -run '^%s$' -sim.seed %d -sim.stride %d", command, strings.ReplaceAll(testName, "/", "$/^"), seed, *strideFlag)
 }
 
 // setUp creates the machines, and returns the function that shuts all down.

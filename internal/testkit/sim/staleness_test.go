@@ -17,9 +17,9 @@ func TestStaleRead_MissesNoWriteOlderThanTheBound(t *testing.T) {
 	for name, injectFault := range map[string]func(s *simulation, leader, follower *simNode){
 		"minority with the leader":  func(s *simulation, leader, follower *simNode) { s.isolateNodes(leader, follower) },
 		"follower with stalled log": func(_ *simulation, _, follower *simNode) { follower.stallDisk(faultTime, isLogFile) },
-		"removed follower": func(s *simulation, leader, follower *simNode) {
+		"removed follower": func(s *simulation, _, follower *simNode) {
 			s.isolateNodes(follower)
-			require.NoError(s.t, leader.removeReplica(testedShard, follower))
+			s.requireRemoval(testedShard, follower)
 			s.healNetwork()
 		},
 	} {
