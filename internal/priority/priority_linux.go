@@ -10,9 +10,7 @@ import (
 // or delays a garbage collection could wait too long for a busy core.
 const backgroundNiceness = 10
 
-// LowerPermanently lets other threads take the core from the calling goroutine. An
-// unprivileged thread cannot undo that, so the goroutine keeps its thread until both end.
-func LowerPermanently() {
+func lowerThread() {
 	runtime.LockOSThread()
 	// A refusal costs only latency.
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: backgroundNiceness}, 0)

@@ -2,5 +2,5 @@
 
 package priority
 
-// LowerPermanently does nothing on this system.
-func LowerPermanently() {}
+// lowerThread does nothing on this system.
+func lowerThread() {}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/marker"
@@ -47,6 +48,11 @@ const (
 	// printedLogSize is the size of the log's tail that a failure prints.
 	printedLogSize = 16 << 10
 )
+
+func TestMain(m *testing.M) {
+	priority.Disable()
+	m.Run()
+}
 
 // options is the shape of a cluster and of its workload.
 type options struct {
