@@ -40,7 +40,7 @@ func runOnCluster(t *testing.T, target Target, workload string, requestCount int
 	for _, driver := range drivers {
 		target.Drivers = append(target.Drivers, countingDriver{driver, &answerCount})
 	}
-	load, err := Prepare(ctx, Config{Workload: workload, KeyCount: 50, MaxInFlight: 16, Timeout: maxTimeout, TokenTTL: longTokenTTL}, target)
+	load, err := Prepare(ctx, Config{Workload: workload, KeyCount: 50, MaxInFlight: 16, GeneratorCount: 2, Timeout: maxTimeout, TokenTTL: longTokenTTL}, target)
 	require.NoError(t, err, workload)
 	defer load.Close()
 	require.NoError(t, load.Start(ctx, "measure"))

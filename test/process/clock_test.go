@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -44,7 +45,12 @@ func TestClockStep_RepeatsNoPaymentAndFailsNoClient(t *testing.T) {
 		} else {
 			require.ErrorIs(t, err, client.ErrNotFound)
 		}
-		_, err = writer.Increment(ctx, "{acct}/session", 1)
+		// After a step, a session write whose first attempt had an unknown outcome stays unknown.
+		// TestAcceptClock_FailsNoConcurrentSessionWrite checks in simulated time that no other write fails.
+		devtest.WaitUntil(t, "a session write", func() bool {
+			_, err = writer.Increment(ctx, "{acct}/session", 1)
+			return !errors.Is(err, client.ErrUnknown)
+		})
 		require.NoError(t, err)
 	}
 	_, err := writer.Put(ctx, "{acct}/token", nil, client.WithTTL(12*time.Hour))
@@ -56,14 +62,16 @@ func TestClockStep_RepeatsNoPaymentAndFailsNoClient(t *testing.T) {
 	requirePayment(true)
 	waitForOutput(t, c, "Node 3: its wall clock differs from cluster time by 25h0m0s", "status")
 	c.RequireFailure("correct the wrong one first", "accept-clock")
+	setClocks(step, step, allNodeIDs...)
+	load.Stop()
 
 	for _, accepted := range []struct{ offset, ahead time.Duration }{{step, step}, {0, -step}} {
 		setClocks(accepted.offset, accepted.ahead, allNodeIDs...)
 		c.RequireSuccess("accept-clock")
-		load.WaitForProgress()
 		requirePayment(false)
 	}
-	load.Stop()
+	require.Equal(t, load.GetCounts(), c.ReadCounts())
+	c.RequireSuccess("verify")
 
 	for _, nodeID := range allNodeIDs {
 		require.NoError(t, c.Kill(nodeID))
