@@ -3,8 +3,8 @@
 package limits_test
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -31,7 +32,7 @@ type framedCluster struct {
 }
 
 func newFramedCluster(t *testing.T, nodes []devcluster.Node) framedCluster {
-	routing, err := dialNode(t, nodes[0]).GetRouting(t.Context(), &onelogv1.GetRoutingRequest{})
+	routing, err := discovery.Finder{Dial: rpc.Dialer{Network: network.TCP{}}.Dial}.WaitForCluster(devtest.NewContext(t), devcluster.ListEndpoints(nodes))
 	require.NoError(t, err)
 	return framedCluster{nodes, routing.ClusterId}
 }
@@ -50,6 +51,7 @@ func (c framedCluster) openStream(ctx context.Context, dialNetwork network.Netwo
 }
 
 // exchangeRequests sends count requests on each of connectionCount connections, one per frame, and checks every response.
+// It waits for all responses even after a refusal, so that a repeat hides no lost one.
 func (c framedCluster) exchangeRequests(t *testing.T, connectionCount, count int, newRequest func(index int) *onelogv1.Request, check func(*onelogv1.Response, error) error) {
 	runConcurrently(t, connectionCount, func(ctx context.Context, index int) error {
 		ctx, cancel := context.WithCancel(ctx)
@@ -60,17 +62,22 @@ func (c framedCluster) exchangeRequests(t *testing.T, connectionCount, count int
 		}
 		go func() {
 			for offset := range count {
-				_ = stream.SendFrame(encodeFrame(newRequest(index*count + offset)))
+				message := newRequest(index*count + offset)
+				message.TimeoutMs = request.ConvertTimeout(getRemainingTime(ctx))
+				_ = stream.SendFrame(encodeFrame(message))
 			}
 		}()
-		for receivedCount := 0; receivedCount < count && err == nil; {
-			var batch *onelogv1.ResponseBatch
-			batch, err = stream.Recv()
-			for _, response := range batch.GetResponses() {
-				receivedCount, err = receivedCount+1, cmp.Or(err, check(response, nil))
+		var results []error
+		for len(results) < count {
+			batch, err := stream.Recv()
+			if err != nil {
+				return fmt.Errorf("after %d of %d responses: %w", len(results), count, err)
+			}
+			for _, response := range batch.Responses {
+				results = append(results, check(response, nil))
 			}
 		}
-		return err
+		return errors.Join(results...)
 	})
 }
 
@@ -134,7 +141,7 @@ func (c framedCluster) listLoads() []load {
 			for index := range keyCount {
 				transaction.Operations = append(transaction.Operations, newGet(index))
 			}
-			c.exchangeRequests(t, 30, 1, func(int) *onelogv1.Request { return transaction }, func(response *onelogv1.Response, _ error) error {
+			c.exchangeRequests(t, 30, 1, func(int) *onelogv1.Request { return transaction.CloneVT() }, func(response *onelogv1.Response, _ error) error {
 				if response.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE {
 					return fmt.Errorf("expected a refusal as too large: %v", response.Error)
 				}
@@ -172,7 +179,11 @@ func TestIdleFramedConnections_YieldToNewClientsAndLeakNoDescriptor(t *testing.T
 	t.Run("idle", func(t *testing.T) {
 		c.sendAndAbandon(t, network.TCP{}, 550, encodeFrame())
 		c.exchangeRequests(t, 4, 10, func(index int) *onelogv1.Request {
-			return &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: getKey(index), Value: make([]byte, 100_000)}}}
+			// The identity lets the node repeat a write whose commit a stall of the disk has delayed.
+			return &onelogv1.Request{
+				Idempotency: &onelogv1.Idempotency{Key: fmt.Append(nil, index)},
+				Operations:  []*onelogv1.Operation{{Type: request.Put, Key: getKey(index), Value: make([]byte, 100_000)}},
+			}
 		}, checkAnswered)
 	})
 	// The writes have opened further log segments and tables.

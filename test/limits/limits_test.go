@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -31,9 +30,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -41,7 +40,6 @@ import (
 const (
 	memoryBudgetMiB = 768
 	keyCount        = 128
-	maxAttemptCount = 5
 	valueSize       = 1_000_000
 )
 
@@ -61,26 +59,37 @@ func newGet(index int) *onelogv1.Operation {
 	return &onelogv1.Operation{Type: request.Get, Key: getKey(index)}
 }
 
-// slowMachineErrors follow from a shortage of CPU: a forwarded request exceeds its 5 s, the limiter takes
-// the queue for an overload, or a starved leader is replaced. No refusal for memory or a fixed limit matches.
-var slowMachineErrors = regexp.MustCompile(`no response for shard|has no leader that serves|arrive faster than the shard|the leader changed|is changing its leader`)
+// isBacklogRefusal reports whether the limiter refused a request, or each of several. On a slow machine
+// these loads are a lasting overload. No timeout matches, nor a refusal for memory or a fixed limit.
+func isBacklogRefusal(err error) bool {
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		return !slices.ContainsFunc(joined.Unwrap(), func(part error) bool { return !isBacklogRefusal(part) })
+	}
+	return strings.Contains(err.Error(), "arrive faster than the shard") && !strings.Contains(err.Error(), "last error")
+}
 
-// runConcurrently requires that each call of run succeeds. It repeats one only after slowMachineErrors.
+// runConcurrently requires that each call of run succeeds by the test's deadline. It repeats one only after a backlog refusal.
 func runConcurrently(t *testing.T, count int, run func(ctx context.Context, index int) error) {
 	t.Helper()
-	group, ctx := errgroup.WithContext(t.Context())
+	group, ctx := errgroup.WithContext(devtest.NewContext(t))
 	for index := range count {
 		group.Go(func() error {
-			err := run(ctx, index)
-			for attempt := 1; attempt < maxAttemptCount && err != nil && slowMachineErrors.MatchString(err.Error()); attempt++ {
-				if err = clock.Sleep(ctx, rand.N(time.Duration(attempt)*time.Second)); err == nil {
-					err = run(ctx, index)
+			return retry.Run(ctx, func() error {
+				err := run(ctx, index)
+				if err != nil && isBacklogRefusal(err) {
+					return err
 				}
-			}
-			return err
+				return retry.MarkPermanent(err)
+			})
 		})
 	}
 	require.NoError(t, group.Wait())
+}
+
+// getRemainingTime is for the protocols that do not take their timeout from ctx, which must have a deadline.
+func getRemainingTime(ctx context.Context) time.Duration {
+	deadline, _ := ctx.Deadline()
+	return time.Until(deadline)
 }
 
 func checkValue(response *onelogv1.Response, err error) error {
@@ -95,7 +104,9 @@ func sendHTTP(ctx context.Context, method string, node devcluster.Node, path str
 	if err != nil {
 		return err
 	}
-	message.Close = true
+	query := message.URL.Query()
+	query.Set("timeout", getRemainingTime(ctx).String())
+	message.URL.RawQuery, message.Close = query.Encode(), true
 	response, err := http.DefaultClient.Do(message)
 	if err != nil {
 		return err
@@ -135,7 +146,7 @@ func TestLargeRequests_AllSucceedWithinTheMemoryBudget(t *testing.T) {
 	padding := strings.Repeat(" ", valueSize)
 	for index := range keyCount {
 		devtest.WaitUntil(t, "a put succeeds", func() bool {
-			_, err := stubs[0].Put(t.Context(), &onelogv1.PutRequest{Key: getKey(index), Value: value})
+			_, err := stubs[0].Put(devtest.NewContext(t), &onelogv1.PutRequest{Key: getKey(index), Value: value})
 			return err == nil
 		})
 	}
@@ -159,14 +170,10 @@ func TestLargeRequests_AllSucceedWithinTheMemoryBudget(t *testing.T) {
 			})
 		}},
 		{"gets of the Go client", func(t *testing.T) {
-			c, err := client.New(t.Context(), client.Config{Endpoints: cluster.GetEndpoints()})
+			c, err := client.New(devtest.NewContext(t), client.Config{Endpoints: cluster.GetEndpoints()})
 			require.NoError(t, err)
 			defer c.Close()
-			// All attempts share the deadline, so that no retry hides a request that never gets a response.
-			deadline := time.Now().Add(maxAttemptCount * time.Minute)
 			runConcurrently(t, 1000, func(ctx context.Context, index int) error {
-				ctx, cancel := context.WithDeadline(ctx, deadline)
-				defer cancel()
 				result := make(chan error, 1)
 				c.Submit(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{newGet(index)}}, func(response *onelogv1.Response) { result <- checkValue(response, nil) })
 				return <-result
@@ -266,9 +273,9 @@ func TestIdleConnections_LeaveTheNodeItsFileDescriptors(t *testing.T) {
 	for index := range 40 {
 		devtest.WaitUntil(t, "a put succeeds", func() bool {
 			require.NoError(t, cluster.CheckProcesses())
-			return sendHTTP(t.Context(), http.MethodPut, node, fmt.Sprint("/v1/kv/", index), bytes.NewReader(make([]byte, valueSize))) == nil
+			return sendHTTP(devtest.NewContext(t), http.MethodPut, node, fmt.Sprint("/v1/kv/", index), bytes.NewReader(make([]byte, valueSize))) == nil
 		})
 	}
-	require.NoError(t, checkValue(dialNode(t, node).Get(t.Context(), &onelogv1.GetRequest{Key: []byte("0")})))
+	require.NoError(t, checkValue(dialNode(t, node).Get(devtest.NewContext(t), &onelogv1.GetRequest{Key: []byte("0")})))
 	require.NotContains(t, node.ReadLogTail(1<<20), "too many open files")
 }
