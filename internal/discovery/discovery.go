@@ -47,41 +47,51 @@ func (f Finder) WaitForCluster(ctx context.Context, endpoints []string) (routing
 	return routing, err
 }
 
-// FindCluster asks each endpoint once. It returns the routing of their cluster, and fails if they belong
+// FindCluster makes one attempt. It returns the routing of the endpoints' cluster, and fails if they belong
 // to several. Otherwise each start of a caller could choose another cluster, and a
 // repeated write would be applied in each.
 func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.Routing, error) {
 	if f.ClusterID != 0 || len(endpoints) == 1 {
 		return f.FetchRouting(ctx, endpoints, 0)
 	}
-	startTime := time.Now()
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// An answer is nil after a failure: an endpoint that is down must not make the cluster unavailable.
-	answers := make([]chan *onelogv1.Routing, len(endpoints))
-	for index, endpoint := range endpoints {
-		answers[index] = make(chan *onelogv1.Routing, 1)
-		group.Go(func() {
-			answer, _ := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
-			answers[index] <- answer
-		})
-	}
-	routing, err := f.FetchRouting(ctx, endpoints, 0)
-	if err != nil {
-		return nil, err
-	}
-	for index, endpoint := range endpoints {
-		answer := waitForAnswer(answers[index], getAnswerDeadline(ctx, startTime, routing, endpoint))
-		if answer != nil && answer.ClusterId != routing.ClusterId {
-			return nil, retry.MarkPermanent(fmt.Errorf("%w: %s to %s, and another to %s", ErrDifferentClusters, endpoint, formatCluster(answer), formatCluster(routing)))
+	var routing *onelogv1.Routing
+	for {
+		startTime := time.Now()
+		// An answer is nil after a failure: an endpoint that is down must not make the cluster unavailable.
+		answers := make([]chan *onelogv1.Routing, len(endpoints))
+		for index, endpoint := range endpoints {
+			answers[index] = make(chan *onelogv1.Routing, 1)
+			group.Go(func() {
+				answer, _ := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
+				answers[index] <- answer
+			})
+		}
+		if routing == nil {
+			var err error
+			if routing, err = f.FetchRouting(ctx, endpoints, 0); err != nil {
+				return nil, err
+			}
+		}
+		isComplete := true
+		for index, endpoint := range endpoints {
+			answer := waitForAnswer(answers[index], getAnswerDeadline(ctx, startTime, routing, endpoint))
+			if answer != nil && answer.ClusterId != routing.ClusterId {
+				return nil, retry.MarkPermanent(fmt.Errorf("%w: %s to %s, and another to %s", ErrDifferentClusters, endpoint, formatCluster(answer), formatCluster(routing)))
+			}
+			isComplete = isComplete && answer != nil
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		// After a longer round this process may have been paused, and a missing answer says nothing about its endpoint.
+		if isComplete || time.Since(startTime) <= unlistedTimeout+hedgeDelay {
+			return routing, nil
 		}
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	return routing, nil
 }
 
 // getAnswerDeadline is early for the address of one of routing's nodes, because its

@@ -41,6 +41,20 @@ func TestFindCluster_RefusesSlowEndpointOfAnotherCluster(t *testing.T) {
 	})
 }
 
+func TestFindCluster_RefusesEndpointOfAnotherClusterAfterAPauseOfTheCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, _, second := startTwoClusters(t)
+		second.Fabric.SetLatency(20*time.Millisecond, 20*time.Millisecond)
+		dial, resumeTime := finder.Dial, time.Now().Add(6*time.Second)
+		finder.Dial = func(address string) (*grpc.ClientConn, error) {
+			time.Sleep(time.Until(resumeTime))
+			return dial(address)
+		}
+		_, err := finder.FindCluster(t.Context(), []string{servertest.GetAddress(1), "other"})
+		require.ErrorIs(t, err, discovery.ErrDifferentClusters)
+	})
+}
+
 func TestFindCluster_SucceedsBeforeItsDeadlineWhileEndpointsAreSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		finder, first, second := startTwoClusters(t)
