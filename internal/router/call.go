@@ -30,7 +30,8 @@ const (
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 80 * time.Millisecond
 	maxOverloadRetryCount = 5
-	maxOverloadRetryDelay = minRetryDelay << maxOverloadRetryCount
+	// throttledWriteInterval separates the writes that find out whether a shard is still throttled.
+	throttledWriteInterval = 200 * time.Millisecond
 
 	// A retry after a refusal for overload costs retryCost, and a successful
 	// request earns 1. Such retries therefore add at most 10% to the load.

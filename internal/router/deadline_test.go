@@ -12,9 +12,9 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
 
-func TestDo_RetriesThrottledWriteSlowlyAndDelaysNoRead(t *testing.T) {
+func TestSubmit_HoldsWritesOfAThrottledShardAndDelaysNoRead(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
-		const throttledDuration = 20 * time.Second
+		const throttledDuration, writeCount = 20 * time.Second, 1000
 		endTime := time.Now().Add(throttledDuration)
 		f.handleWrites(func(a servertest.Attempt) {
 			if time.Now().Before(endTime) {
@@ -23,15 +23,22 @@ func TestDo_RetriesThrottledWriteSlowlyAndDelaysNoRead(t *testing.T) {
 				a.Apply()
 			}
 		})
-		responses := f.submitWrites(1, 1, time.Minute)
+		responses := f.submitWrites(1, writeCount, time.Minute)
+		time.Sleep(time.Second)
+		expired := f.sendWrite(1, time.Second)
+		requireFailure(t, request.NotApplied, timeout, expired)
+		require.Equal(t, request.ReasonThrottled, expired.Error.Reason)
+
 		read := newIncrement(1)
 		read.Operations[0].Type, read.Operations[0].Delta = request.Get, 0
 		for ; time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
 			requireAppliedBy(t, 1, f.client.Do(f.newContext(5*time.Millisecond), read))
 		}
-		requireAppliedBy(t, 1, <-responses)
-		require.Less(t, time.Since(endTime), 400*time.Millisecond)
-		require.Less(t, len(f.TakeWrites()), int(throttledDuration/(160*time.Millisecond)))
+		for range writeCount {
+			requireAppliedBy(t, 1, <-responses)
+		}
+		require.Less(t, time.Since(endTime), 300*time.Millisecond)
+		require.LessOrEqual(t, len(f.TakeWrites()), 2*writeCount+int(throttledDuration/(200*time.Millisecond)))
 		require.Zero(t, f.client.GetStats().OverloadCount)
 	})
 }

@@ -49,6 +49,10 @@ type shard struct {
 	relay      *link
 	relayUntil time.Duration
 
+	// throttledRefusal is nil unless the leader is throttled. It then gets one write at nextWriteAt, and the others wait here.
+	throttledRefusal *onelogv1.Response
+	nextWriteAt      time.Duration
+
 	// probeDueAt is the last time that a probe was due, even if another shard sent it.
 	probeDueAt time.Duration
 	// probeLatency is the lower latency of the last two probes.
@@ -165,6 +169,13 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 		s.probeReplicas(now, true)
 		return nil, attempt{}
 	}
+	if s.throttledRefusal != nil && !c.isRead {
+		if now < s.nextWriteAt {
+			c.link, c.response = nil, s.throttledRefusal
+			return nil, attempt{}
+		}
+		s.nextWriteAt = now + throttledWriteInterval
+	}
 	c.dispatchedAt = now
 	c.link.startLink()
 	return c.link, next
@@ -191,6 +202,9 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 	// A result that comes after its call has timed out still shows the shard's speed.
 	if response != nil && !c.isProbe && !request.IsTransient(response) {
 		s.getLimiter(c.isRead).RecordResult((now - c.startedAt).Milliseconds())
+		if s.throttledRefusal != nil && !c.isRead {
+			s.throttledRefusal = nil
+		}
 	}
 	switch {
 	case !a.isCurrent() || s.router.isClosed.Load():
@@ -242,11 +256,11 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.getLimiter(c.isRead).GetLimit() != 0 || !r.retryBudget.takeRetry()) {
 			return false
 		}
-		c.retryAt = now + getBackoff(c.overloadCount, maxOverloadRetryDelay)
+		c.retryAt = now + getBackoff(c.overloadCount, minRetryDelay<<maxOverloadRetryCount)
 		c.overloadCount++
 	case response.Error.Reason == request.ReasonThrottled:
-		// The source still leads and serves reads. It has taken no write for a second, so a short backoff would only add load.
-		c.retryAt = now + getBackoff(maxOverloadRetryCount, maxOverloadRetryDelay)
+		// The source still leads and serves reads.
+		s.throttledRefusal, s.nextWriteAt = response, now+throttledWriteInterval
 	default:
 		s.handleRefusal(c, source, response.Error.LeaderNodeId)
 		if c.failureCount >= immediateRetryCount {

@@ -100,6 +100,9 @@ func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
 	}
 	s.readLimiter.publishLimit(now)
 	s.writeLimiter.publishLimit(now)
+	if s.head == nil {
+		s.throttledRefusal = nil
+	}
 	s.isActive = s.head != nil || s.readLimiter.HasBacklog() || s.writeLimiter.HasBacklog()
 	return ended, s.isActive
 }
