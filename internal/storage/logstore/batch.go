@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -55,6 +56,26 @@ func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
 		buffer = wire.AppendEntry(buffer, entry)
 	}
 	return buffer
+}
+
+// splitFirstRecord divides an append of several entries whose body exceeds maxBodySize. A crash
+// between the parts leaves the same log as a shorter append, whose ticket was never durable.
+func (b *Batch) splitFirstRecord(maxBodySize int) {
+	if r := &b.records[0]; r.bodySize <= maxBodySize || !r.isShared || r.entryCount == 1 {
+		return
+	}
+	head, tail := b.records[0], b.records[0]
+	head.entryCount, head.bodySize, head.ticket = 0, 0, 0
+	for _, entry := range b.sharedEntries[:tail.entryCount] {
+		size := wire.GetEntrySize(entry)
+		if head.entryCount > 0 && head.bodySize+size > maxBodySize {
+			break
+		}
+		head.entryCount, head.bodySize = head.entryCount+1, head.bodySize+size
+	}
+	tail.index, tail.entryCount, tail.bodySize = head.index+head.entryCount, tail.entryCount-head.entryCount, tail.bodySize-head.bodySize
+	head.state.Commit, head.isPartial = min(head.state.Commit, tail.index-1), true
+	b.records = slices.Concat([]record{head, tail}, b.records[1:])
 }
 
 // encodeRecord appends the first record to frame, and removes it from the batch.

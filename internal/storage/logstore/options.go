@@ -32,7 +32,7 @@ type Options struct {
 	// Create creates the log if it is missing. Otherwise that is disk.ErrCorrupt.
 	Create bool
 	// SegmentSize is lowered to an eighth of ReplayBudget, because the age of an
-	// entry is known only to a segment. A large record extends its segment.
+	// entry is known only to a segment. A large entry extends its segment.
 	SegmentSize int64
 	// ReplayBudget bounds the moved files plus the age, in log bytes, of the oldest
 	// other unflushed entry. Older entries are moved aside.

@@ -180,7 +180,9 @@ func (q *queue) complete(records []record, isLastFrame bool) bool {
 	}
 	ticket, size := q.durableTicket.Load(), 0
 	for i := range records {
-		if r := &records[i]; r.kind != kindNodeState {
+		if r := &records[i]; r.isPartial {
+			size += r.bodySize
+		} else if r.kind != kindNodeState {
 			ticket, size = max(ticket, r.ticket), size+r.bodySize+typicalRecordHeaderSize
 		}
 	}

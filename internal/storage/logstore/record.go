@@ -32,7 +32,9 @@ const (
 type record struct {
 	kind recordKind
 	// isShared is set if the body is in Batch.sharedEntries. It is not stored.
-	isShared     bool
+	isShared bool
+	// isPartial is set if the next record has the rest of the append. It is not stored.
+	isPartial    bool
 	shard        uint32
 	bodyChecksum uint32
 	// bodyOffset is the body's offset in the frame. Encoding and decoding set it.

@@ -1,13 +1,17 @@
 package logstore
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/wire"
 )
 
 // appendWhileRoomLasts appends to shards 1 to shardCount in turn, and reports whether the room ended.
@@ -68,5 +72,42 @@ func TestStore_StaysWithinBudgetsWhileNodeStatesFollowAFlushLag(t *testing.T) {
 			require.LessOrEqual(t, h.store.GetStats().SizeBytes, int64(testRetention), "step %d", step)
 		}
 		h.restart(simdisk.PowerLoss)
+	})
+}
+
+// A follower that catches up receives as many entries at once as its log has room for.
+func TestAppend_OfSeveralSegmentsStaysWithinRetentionAndLeavesAPrefixAfterACrash(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.writeSegments(0, 2*testRetention/testSegmentSize)
+		h.reset(1, 0)
+		h.commit()
+		shard := h.getState().shards[1]
+		for index := range uint64(6 * testSegmentSize / 3000) {
+			entry := wire.NewEntry(index+1, shard.state.Term, raftpb.EntryNormal, bytes.Repeat([]byte{byte(index)}, 3000))
+			shard.entries, shard.state.Commit = append(slices.Clip(shard.entries), entry), index+1
+			h.updateModel(h.ticket+1, func(shards map[uint32]modelShard) { shards[1] = shard })
+		}
+		h.batch.Append(1, shard.state, shard.entries)
+		synctest.Wait()
+		crashed := make(chan *harness, 1000)
+		h.disk.SetHook(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindSync {
+				crashed <- newHarness(t, h.disk.Clone(), h.getCandidates()...)
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
+		for h.submit(); h.store.GetDurableTicket() < h.ticket; time.Sleep(100 * time.Microsecond) {
+			require.LessOrEqual(t, h.store.GetStats().SizeBytes, int64(testRetention))
+		}
+		require.LessOrEqual(t, h.store.GetStats().SizeBytes, int64(testRetention))
+		require.Zero(t, h.store.GetPendingBytes())
+		h.restart(simdisk.PowerLoss)
+		require.Equal(t, shard.getLastIndex(), h.store.GetShards()[1].LastIndex)
+		for len(crashed) > 0 {
+			image := <-crashed
+			image.restart(simdisk.TornPowerLoss)
+			image.stop()
+		}
 	})
 }

@@ -14,7 +14,7 @@ const (
 	nodeStateDelay = 50 * time.Millisecond
 	// spaceRetryInterval is the time between attempts to get disk space.
 	spaceRetryInterval = 100 * time.Millisecond
-	// maxFrameSize bounds a frame, unless it has a single record.
+	// maxFrameSize bounds a frame, unless it has a single entry.
 	maxFrameSize = maxIdleBufferSize
 )
 
@@ -102,7 +102,10 @@ func (w *writer) writeBatch() error {
 	if remaining.records[len(remaining.records)-1].kind != kindNodeState {
 		w.enableTruncation()
 	}
-	for records := remaining.records; len(records) > 0; records = remaining.records {
+	for len(remaining.records) > 0 {
+		// A frame above the segment size would take the log beyond its retention budget.
+		remaining.splitFirstRecord(w.getFrameSizeLimit() - getFrameSizeBound(1, 0))
+		records := remaining.records
 		count, bodySize := 1, records[0].bodySize
 		for count < len(records) && getFrameSizeBound(count+1, bodySize+records[count].bodySize) <= w.getFrameSizeLimit() {
 			count, bodySize = count+1, bodySize+records[count].bodySize
