@@ -62,6 +62,8 @@ type Config struct {
 	LogSegmentSize, LogReplayBudget, LogRetentionBudget int64
 	SnapshotRate                                        int64
 	WorkerCount                                         int
+	// ChecksumRate, unless 0, replaces the default bytes per second of checksums. Simulations lower it.
+	ChecksumRate int64
 	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
 	MaxOpenTableCount int
 

@@ -23,8 +23,8 @@ import (
 const (
 	// maxSnapshotCount bounds a node's concurrent transfers in each direction, and its concurrent checksums.
 	maxSnapshotCount = 4
-	// checksumRate, in bytes per second, is apart from the snapshot rate, so that a scrub never slows a repair.
-	checksumRate = 256 << 20
+	// defaultChecksumRate, in bytes per second, is apart from the snapshot rate, so that a scrub never slows a repair.
+	defaultChecksumRate = 256 << 20
 	// transferTimeout ends a wait of a transfer between nodes: for a slot, or for a chunk that
 	// shares the rate with others. The leader then asks again.
 	transferTimeout = 6 * progressTimeout
@@ -39,10 +39,10 @@ type snapshotLimits struct {
 	sources   *sourceCounts
 }
 
-func newSnapshotLimits(bytesPerSecond int64) snapshotLimits {
+func newSnapshotLimits(transferRate, checksumRate int64) snapshotLimits {
 	return snapshotLimits{
 		sendSlots: semaphore.NewWeighted(maxSnapshotCount), receiveSlots: semaphore.NewWeighted(maxSnapshotCount),
-		sendRate: snapshot.NewLimiter(bytesPerSecond), receiveRate: snapshot.NewLimiter(bytesPerSecond),
+		sendRate: snapshot.NewLimiter(transferRate), receiveRate: snapshot.NewLimiter(transferRate),
 		checksumSlots: semaphore.NewWeighted(maxSnapshotCount), checksumRate: snapshot.NewLimiter(checksumRate),
 		replacing: &sync.Map{}, sources: &sourceCounts{counts: map[uint32]int{}},
 	}

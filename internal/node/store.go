@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (c *Config) buildEngineOptions(d directory) engine.Options {
 func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s := &store{
 		node: n, config: &n.config, identity: identity, logger: n.config.Logger.With("node_id", identity.NodeId),
-		shardCount: uint32(len(n.LoadTopology().Shards) - 1), snapshots: newSnapshotLimits(n.config.SnapshotRate),
+		shardCount: uint32(len(n.LoadTopology().Shards) - 1), snapshots: newSnapshotLimits(n.config.SnapshotRate, cmp.Or(n.config.ChecksumRate, defaultChecksumRate)),
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
 		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
 		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor),

@@ -2,7 +2,7 @@
 // controller and clients in one testing/synctest bubble, on simdisk and simnet,
 // and check the recorded history, replica equality and progress after healing.
 //
-//	go test ./internal/testkit/sim                                    # the fixed quick set
+//	go test ./internal/testkit/sim                                    # the fixed seeds
 //	go test ./internal/testkit/sim -run RandomFaults -sim.seed 1234   # one seed
 //	go test ./internal/testkit/sim -run EveryOperation -sim.stride 1  # every crash point
 //	internal/testkit/sim/run-seeds.sh 1 10000                         # a range, in parallel

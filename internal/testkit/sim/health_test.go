@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -131,23 +132,31 @@ func (s *simulation) compareReplicas() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+	timeout := 10 * time.Second
+	if s.options.snapshotRate != 0 {
+		// At that rate, a checksum of a few megabytes takes longer.
+		timeout = recoveryTimeout
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	for shard, leader := range healthy.leaders {
 		started, err := leader.getService().StartChecksum(ctx, &nodev1.ShardRequest{ShardId: uint32(shard)})
 		if err != nil {
 			return fmt.Errorf("start checksum of shard %d on %s: %w", shard, leader.host, err)
 		}
-		var expected *nodev1.Checksum
-		for _, nodeID := range healthy.topology.Shards[shard].NodeIds {
-			actual, err := s.nodes[nodeID-1].getService().GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: uint32(shard), Index: started.Index})
-			if err != nil {
-				return fmt.Errorf("get checksum of shard %d from node %d: %w", shard, nodeID, err)
+		nodeIDs := healthy.topology.Shards[shard].NodeIds
+		checksums := make([]*nodev1.Checksum, len(nodeIDs))
+		// The scrub replaces a checksum that nobody waits for.
+		if err := cluster.RunAll(len(nodeIDs), func(index int) (err error) {
+			checksums[index], err = s.nodes[nodeIDs[index]-1].getService().GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: uint32(shard), Index: started.Index})
+			return err
+		}); err != nil {
+			return fmt.Errorf("get checksums of shard %d from nodes %v: %w", shard, nodeIDs, err)
+		}
+		for index, actual := range checksums {
+			if !checksums[0].EqualVT(actual) {
+				s.reportViolation("shard %d on node %d has checksum %v, expected %v", shard, nodeIDs[index], actual, checksums[0])
 			}
-			if expected != nil && !expected.EqualVT(actual) {
-				s.reportViolation("shard %d on node %d has checksum %v, expected %v", shard, nodeID, actual, expected)
-			}
-			expected = actual
 		}
 	}
 	return s.checkHealth()

@@ -149,7 +149,8 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			DataDirectory: dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
-			SnapshotRate: options.snapshotRate, WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
+			SnapshotRate: options.snapshotRate, ChecksumRate: options.snapshotRate,
+			WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
 			HoldFlush: func(shard uint32) bool {
 				// This runs on a worker, so a sleep acts like a descheduled thread.
 				time.Sleep(time.Duration(n.nextWorkerDelay.Swap(0)) + n.drawLatency(time.Duration(n.maxWorkerDelay.Load())))

@@ -15,13 +15,16 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
-const (
-	quickSeedCount = 12
-	// faultDuration is the simulated time after which no new round of faults starts.
-	faultDuration = 15 * time.Second
-)
+// faultDuration is the simulated time after which no new round of faults starts.
+const faultDuration = 15 * time.Second
 
-// coverageCounters name the mechanisms that the quick set must exercise.
+// fixedSeeds are the first twelve, and every seed that has ever failed: see journal/simulation-seeds.md.
+var fixedSeeds = []uint64{
+	1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12,
+	36, 72, 228, 272, 615, 638, 5241, 5293, 7193, 8435,
+}
+
+// coverageCounters name the mechanisms that the fixed seeds must exercise.
 var coverageCounters = []string{
 	flushCounter, snapshotCounter, "log_truncated_segments", "compaction_bytes", "expiry_bytes",
 	"elections", "leadership_transfers", "membership_changes",
@@ -149,13 +152,13 @@ func TestSimulation_KeepsPromisesUnderRandomFaults(t *testing.T) {
 	totals := map[string]uint64{}
 	t.Cleanup(func() {
 		for _, name := range coverageCounters {
-			require.Positive(t, totals[name], "the quick set never incremented counter %s", name)
+			require.Positive(t, totals[name], "the fixed seeds never incremented counter %s", name)
 		}
 	})
-	for seed := range uint64(quickSeedCount) {
-		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+	for _, seed := range fixedSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			counters := runSeed(t, seed+1).counters
+			counters := runSeed(t, seed).counters
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, value := range counters {

@@ -37,7 +37,7 @@ fi
 run_seed() {
 	local log=$output_directory/$1.log
 	if REPLAY_SEED=${REPLAY_SEED:-$1} GOMAXPROCS=1 "$output_directory/sim.test" -test.run "$TEST" -sim.seed "$1" -sim.stream -sim.counters \
-		-sim.watchdog "${WATCHDOG:-2m}" -sim.output "$output_directory" >"$log" 2>&1; then
+		-sim.output "$output_directory" >"$log" 2>&1; then
 		grep '^counter ' "$log" | grep -v _latency_ >>"$output_directory/counters" || true
 		rm "$log"
 	else

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -31,18 +32,20 @@ import (
 )
 
 var (
-	seedFlag     = flag.Uint64("sim.seed", 0, "seed of every simulation; 0 selects the fixed quick set")
+	seedFlag     = flag.Uint64("sim.seed", 0, "seed of every simulation; 0 selects the fixed seeds")
 	streamFlag   = flag.Bool("sim.stream", false, "print the logs as they are written, so that a panic does not lose them")
 	debugFlag    = flag.Bool("sim.debug", false, "include debug messages in the logs")
 	countersFlag = flag.Bool("sim.counters", false, "with -sim.seed, print the nodes' counters after the random faults, for run-seeds.sh")
 	outputFlag   = flag.String("sim.output", filepath.Join(os.TempDir(), "onelog-sim"), "directory for the logs and histories of failures")
-	watchdogFlag = flag.Duration("sim.watchdog", 5*time.Minute, "real time after which one simulation counts as hung")
+	watchdogFlag = flag.Duration("sim.watchdog", 2*time.Minute, "running time for which a simulation's clock may stand still before it counts as hung")
 )
 
 const (
 	// recoveryTimeout bounds the simulated time from healing to full health.
 	recoveryTimeout = 2 * time.Minute
 	pollInterval    = 100 * time.Millisecond
+	// maxSimulatedTime ends a simulation that waits without a timeout.
+	maxSimulatedTime = 15 * time.Minute
 	// clientCount clients run the workload, each on a host of its own.
 	clientCount = 2
 	// printedLogSize is the size of the log's tail that a failure prints.
@@ -62,7 +65,7 @@ type options struct {
 	memoryBudget, memtableBudget        int64
 	segmentSize                         int64
 	replayBudget, retentionBudget       int64
-	snapshotRate                        int64
+	snapshotRate                        int64 // also of checksums
 	replacementDelay, scrubInterval     time.Duration
 	maxLogLatency, maxTableLatency      time.Duration
 	loadedTime                          time.Duration
@@ -134,17 +137,17 @@ func runBubble(t *testing.T, options options, scenario func(s *simulation)) resu
 	s := &simulation{options: options, log: &eventLog{}, stopWorkload: func() {}}
 	outputDirectory := filepath.Join(*outputFlag, fmt.Sprintf("%s-%d", strings.ReplaceAll(t.Name(), "/", "-"), options.seed))
 	printFailure := func() { printDiagnostics(t.Name(), s, outputDirectory) }
-	watchdog := time.AfterFunc(*watchdogFlag, func() {
-		printFailure()
-		debug.SetTraceback("all")
-		panic(fmt.Sprintf("%s did not end within %v of real time", t.Name(), *watchdogFlag))
-	})
 	defer func() {
-		if watchdog.Stop(); t.Failed() {
+		if t.Failed() {
 			printFailure()
 		}
 	}()
-	synctest.Test(t, func(t *testing.T) {
+	reportHang := func(reason string) {
+		printFailure()
+		debug.SetTraceback("all")
+		panic(t.Name() + " hangs: " + reason)
+	}
+	runWithWatchdog(t, reportHang, func(t *testing.T) {
 		defer s.setUp(t)()
 		scenario(s)
 		s.healAndVerify()
@@ -155,6 +158,32 @@ func runBubble(t *testing.T, options options, scenario func(s *simulation)) resu
 	require.NoError(t, err)
 	require.Zero(t, report.ViolationCount, "history check failed: %v", report)
 	return result{s.monitor.sumCounters(), report}
+}
+
+// runWithWatchdog runs test in a bubble, and calls reportHang if simulated time stands still or
+// exceeds its limit. Neither a slow host nor a pause of the process causes that.
+func runWithWatchdog(t *testing.T, reportHang func(reason string), test func(*testing.T)) {
+	var hasAdvanced atomic.Bool
+	defer runInBackground(t.Context(), func(ctx context.Context) {
+		// A pause of any length counts as one interval.
+		for idleTime := time.Duration(0); clock.Sleep(ctx, time.Second) == nil; idleTime += time.Second {
+			if hasAdvanced.Swap(false) {
+				idleTime = 0
+			} else if idleTime >= *watchdogFlag {
+				reportHang(fmt.Sprintf("simulated time has stood still for %v", idleTime))
+			}
+		}
+	})()
+	synctest.Test(t, func(t *testing.T) {
+		defer runInBackground(context.Background(), func(ctx context.Context) {
+			for startTime := time.Now(); clock.Sleep(ctx, pollInterval) == nil; hasAdvanced.Store(true) {
+				if time.Since(startTime) > maxSimulatedTime {
+					reportHang(fmt.Sprintf("it has not ended after %v of simulated time", maxSimulatedTime))
+				}
+			}
+		})()
+		test(t)
+	})
 }
 
 func printDiagnostics(testName string, s *simulation, outputDirectory string) {
