@@ -8,11 +8,11 @@ import (
 
 func TestMutations_MatchTheSources(t *testing.T) {
 	for _, current := range mutations {
-		require.NoError(t, writeOverlay(current, "../..", t.TempDir()))
+		require.NoError(t, writeOverlays(current, overlay{}, "../..", t.TempDir()))
 	}
 }
 
-func TestWriteOverlay_FailsWhenSourceDoesNotMatch(t *testing.T) {
+func TestWriteOverlays_FailsWhenSourceDoesNotMatch(t *testing.T) {
 	outdated := mutation{name: "outdated", replacements: []replacement{{"go.mod", "absent text", ""}}}
-	require.ErrorContains(t, writeOverlay(outdated, "../..", t.TempDir()), "no longer contains")
+	require.ErrorContains(t, writeOverlays(outdated, overlay{}, "../..", t.TempDir()), "no longer contains")
 }
