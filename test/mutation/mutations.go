@@ -181,6 +181,16 @@ var mutations = append([]mutation{
 		},
 	},
 	{
+		name:         "removal_before_topology",
+		replacements: []replacement{{"internal/cluster/planner/shard.go", "leader.topologyVersion < p.plan.Topology.Version", "false"}},
+		tests:        []testName{nameSimulationTest("TestDrain_ThatShrinksTheMetadataGroupLeavesNoPlaceholder")},
+	},
+	{
+		name:         "large_append_in_one_frame",
+		replacements: []replacement{{"internal/storage/logstore/batch.go", "r.entryCount == 1", "r.entryCount >= 1"}},
+		tests:        []testName{{"internal/storage/logstore", "TestAppend_OfSeveralSegmentsStaysWithinRetentionAndLeavesAPrefixAfterACrash"}},
+	},
+	{
 		name:         "resign_silently",
 		replacements: []replacement{{"internal/consensus/membership.go", "\t\tg.resignLeadership()", "\t\tg.stepDown()"}},
 		tests:        []testName{nameSimulationTest("TestRemoval_ThatTheRemovedReplicaCommitsIsFollowedByAnElection")},

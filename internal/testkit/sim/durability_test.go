@@ -159,7 +159,7 @@ func TestRestart_ReplaysABoundedLogWhateverTheUptime(t *testing.T) {
 	options.shardCount, options.memtableBudget, options.workload.GroupCount = 16, 16<<20, 2
 	runScenario(t, options, func(s *simulation, target *simNode, _ []*simNode) {
 		for _, uptime := range []time.Duration{4 * time.Second, 40 * time.Second} {
-			require.NoError(s.t, s.writeToAllShards())
+			s.waitUntil(rejoinLimit, "a write to every shard", s.writeToAllShards)
 			time.Sleep(uptime)
 			s.requireBoundedLog(s.nodes...)
 			target.crashProcess(simdisk.ProcessCrash)
