@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -180,16 +181,25 @@ func TestFramedProtocol(t *testing.T) {
 			if hasTLS {
 				tests["Certificates"] = n.testCertificates
 			}
-			isInUse := regexp.MustCompile(`(?m)^onelog_api_(memory_bytes\S*|streams) [^0]`)
 			for name, test := range tests {
 				t.Run(name, test)
-				devtest.WaitUntil(t, "no charge and no stream after "+name, func() bool {
-					return !isInUse.MatchString(n.http.RequireStatus(t, 200, "GET", "/metrics", "").Body)
-				})
+				devtest.WaitUntil(t, "no charge and no stream after "+name, func() bool { return n.isIdle(t) })
 			}
 			t.Run("GracefulStop", n.testGracefulStop)
 		})
 	}
+}
+
+// isIdle reports whether the node holds no memory for requests, and no stream of the test.
+func (n framedNode) isIdle(t *testing.T) bool {
+	metrics := n.http.RequireStatus(t, 200, "GET", "/metrics", "").Body
+	streamCount := "0"
+	if !strings.Contains(metrics, "\nonelog_api_forwarded_total 0\n") {
+		// The node has forwarded a request to itself, as during an election, and keeps that stream.
+		streamCount = "[01]"
+	}
+	return regexp.MustCompile(`(?m)^onelog_api_streams `+streamCount+`$`).MatchString(metrics) &&
+		!regexp.MustCompile(`(?m)^onelog_api_memory_bytes\S* [^0]`).MatchString(metrics)
 }
 
 func (n framedNode) testSplitInput(t *testing.T) {
