@@ -20,14 +20,17 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// freezeScript owns a new file system. It thaws and unmounts it when its input ends, so also if the test is killed.
+// freezeScript owns a new file system, and freezes or thaws it after each line of input.
+// It thaws and unmounts it when its input ends, so also if the test is killed.
 const freezeScript = `truncate -s 512M "$1.image" && mkfs.ext4 -q "$1.image" && mkdir "$1" && mount -o loop "$1.image" "$1" || exit
 trap 'umount --lazy "$1"' EXIT
 echo mounted
-read -r && fsfreeze --freeze "$1" || exit
-read -r
-fsfreeze --unfreeze "$1"
-read -r`
+while read -r && fsfreeze --freeze "$1"; do
+	echo frozen
+	read -r
+	fsfreeze --unfreeze "$1"
+	echo thawed
+done`
 
 func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
 	mountPoint := filepath.Join(t.TempDir(), "disk")
@@ -41,15 +44,18 @@ func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
 	t.Cleanup(func() { _ = script.Wait() })
 	// A process that waits for the frozen file system cannot be killed, so this precedes the cluster's cleanup.
 	defer input.Close()
-	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
+	replies := bufio.NewReader(output)
+	if _, err := replies.ReadString('\n'); err != nil {
 		t.Skip("cannot mount a loop device, which needs root")
 	}
 	advanceScript := func() {
 		_, err := input.Write([]byte("\n"))
 		require.NoError(t, err)
+		_, err = replies.ReadString('\n')
+		require.NoError(t, err)
 	}
 
-	c := clustertest.Start(t, devcluster.Options{})
+	c := &testCluster{Cluster: clustertest.Start(t, devcluster.Options{}), t: t}
 	node, directory := c.GetNodes()[0], filepath.Join(mountPoint, "data")
 	require.NoError(t, c.Terminate(node.ID))
 	require.NoError(t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
@@ -58,17 +64,26 @@ func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
 	require.NoError(t, c.Restart(node.ID))
 	c.WaitHealthy()
 	load := c.StartLoad()
-	devtest.WaitUntil(t, "node 1 leads a shard", func() bool {
-		status, err := c.GetNodeStatus(t.Context(), node.ID)
-		return err == nil && slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.IsLeader && replica.ShardId != 0 })
+	isWorkerBlocked := func() bool { return strings.Contains(node.ReadLogTail(1<<20), "a worker is blocked") }
+	// The freeze blocks a worker unless it first blocks a thread of the log. Clients must proceed in both cases.
+	devtest.WaitUntil(t, "a freeze that blocks a worker", func() bool {
+		c.waitForStatus(node.ID, func(status *nodev1.NodeStatus) bool {
+			return slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.IsLeader && replica.ShardId != 0 })
+		})
+		advanceScript()
+		startTime := time.Now()
+		load.WaitForProgress()
+		t.Log("every shard took writes again after", time.Since(startTime))
+		devtest.WaitUntil(t, "the report of the freeze", func() bool {
+			if isWorkerBlocked() {
+				return true
+			}
+			status, _ := c.GetNodeStatus(t.Context(), node.ID)
+			return strings.Contains(status.GetProblem(), "a log sync has not finished")
+		})
+		advanceScript()
+		c.WaitHealthy()
+		return isWorkerBlocked()
 	})
-
-	advanceScript()
-	startTime := time.Now()
-	devtest.WaitUntil(t, "the blocked worker", func() bool { return strings.Contains(node.ReadLogTail(1<<20), "a worker is blocked") })
-	load.WaitForProgress()
-	t.Log("every shard took writes again after", time.Since(startTime))
-	advanceScript()
-	c.WaitHealthy()
 	load.Stop()
 }
