@@ -281,7 +281,8 @@ func (s *shard) handleRefusal(c *call, source *link, hint uint32) {
 	if s.relay == source {
 		s.relay = nil
 	}
-	if s.leader != source {
+	// A node that forwards every request stays the target, whichever node leads.
+	if s.leader != source || s.router.config.AllowsForwarding {
 		return
 	}
 	s.leader = nil
