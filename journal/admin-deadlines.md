@@ -33,7 +33,7 @@ A transfer has progress only if it gets further than every earlier attempt. Othe
 store ID, and skipping a majority of such nodes leaves shards without a quorum. A new topology per attempt is wrong too, because an abandoned `Join` may still be applied.
 
 The metadata leader answers `ABORTED` for a refusal that depends on the state of the nodes, and `FAILED_PRECONDITION` for one that depends only on the plan.
-Clients of release 1.0 already repeat the former.
+The earlier client already repeated the former.
 
 ## Silence as evidence
 
@@ -52,3 +52,5 @@ cause was an older fault: a node that was named as lost and answered `starting` 
 ## Checks
 
 Of the 11 simulations in `admin_deadline_test.go`, 10 fail before the change. The other checks that a survey still reports a silent node after 3 s.
+All 11 pass with 100 replay seeds. The tests of `internal/cluster`, `internal/backup`, `bulk` and `internal/devcluster` passed in 3 of 3 runs with freezes of 6 s, and in 3 of 3
+with disk stalls of 6 s. Each run had 8 subsets, with up to 40 stalls each.
