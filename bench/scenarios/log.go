@@ -58,7 +58,7 @@ func runHeldFlush(r *run) {
 
 	r.addFigure("first_half_log_bytes", peakLog[0])
 	r.addFigure("first_half_replay_bytes", peakReplay[0])
-	r.addFigure("refused_count", float64(r.Load.GetPhase(phaseFault).RefusedCount))
+	r.addFigure("error_count", float64(r.Load.GetPhase(phaseFault).ErrorCount))
 	r.addUpperTarget("log_bytes", max(peakLog[0], peakLog[1]), r.getSizeFlag("--log-retention-budget"))
 	r.addUpperTarget("replay_bytes", max(peakReplay[0], peakReplay[1]), r.getSizeFlag("--log-replay-budget"))
 	r.addSubsetTarget(1.2)
