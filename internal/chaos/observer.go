@@ -24,11 +24,13 @@ import (
 const (
 	clientCount = 3
 	// Each group of a history.Workload has four workers.
-	groupCount     = 8
-	workerCount    = 4 * groupCount
-	pollInterval   = 50 * time.Millisecond
-	connectTimeout = time.Minute
+	groupCount   = 8
+	workerCount  = 4 * groupCount
+	pollInterval = 50 * time.Millisecond
 )
+
+// ConnectTimeout bounds the connection to a cluster, with its retries.
+const ConnectTimeout = time.Minute
 
 // errViolation ends a schedule after a violation that is already recorded.
 var errViolation = errors.New("a check failed")
@@ -55,7 +57,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 		recoveryTimeout: options.RecoveryTimeout, nodes: map[uint32]*grpc.ClientConn{},
 		results: &resultSet{checks: map[string]history.CheckResult{}}, stopWorkload: func() {}, stopProbes: func() {},
 	}
-	connectContext, cancel := o.host.startTimeout(ctx, connectTimeout)
+	connectContext, cancel := o.host.startTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	if o.admin, err = cluster.Connect(connectContext, dialer.Dial, endpoints); err != nil {
 		return nil, err
