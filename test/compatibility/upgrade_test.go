@@ -27,6 +27,10 @@ import (
 // releasedCommit is release 1.0.0.
 const releasedCommit = "9f1453e"
 
+// maxBenchInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
+// always admits. Beyond them, that release refuses requests as overload when its disk stalls.
+const maxBenchInFlight = 12
+
 func buildReleasedBinary(t *testing.T) string {
 	directory := t.TempDir()
 	build := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c",
@@ -46,7 +50,8 @@ func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func(
 		group.Go(func() error {
 			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
 				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
-					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration, "--timeout", devtest.GetTimeout(t).String())
+					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration,
+					"--max-in-flight", fmt.Sprint(maxBenchInFlight), "--timeout", devtest.GetTimeout(t).String())
 				if err := checkBenchRun(bench); err != nil {
 					return err
 				}
@@ -156,7 +161,7 @@ func checkBenchRun(bench *exec.Cmd) error {
 		DroppedCount uint64  `json:"dropped_count"`
 	}
 	// The exit status covers wrong answers, and error_count the failed requests. It includes those
-	// that bench never sent because its own process stalled: at this rate it cannot reach --max-in-flight.
+	// that bench never sent because its own process stalled, or because of maxBenchInFlight.
 	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > report.DroppedCount {
 		return errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
 	}
