@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,29 +41,40 @@ func buildReleasedBinary(t *testing.T) string {
 	return filepath.Join(directory, "onelog")
 }
 
-// startBench repeats the binary's bench until stop. Two series of different
-// durations overlap, so the load has no gap.
-func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func()) {
+// startBench repeats the binary's bench until stop, which returns the number of requests that were
+// refused as overload. Two series of different durations overlap, so the load has no gap.
+func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func() (refusedCount uint64)) {
 	var group errgroup.Group
 	var isStopped atomic.Bool
 	var runCount atomic.Int64
+	var refusedCount atomic.Uint64
 	for _, duration := range []string{"3s", "5s"} {
 		group.Go(func() error {
 			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
 				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
 					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration,
 					"--max-in-flight", fmt.Sprint(maxBenchInFlight), "--timeout", devtest.GetTimeout(t).String())
-				if err := checkBenchRun(bench); err != nil {
+				count, err := checkBenchRun(bench)
+				if err != nil {
 					return err
 				}
+				refusedCount.Add(count)
 			}
 			return nil
 		})
 	}
-	return func() {
+	return func() uint64 {
 		isStopped.Store(true)
 		require.NoError(t, group.Wait())
+		return refusedCount.Load()
 	}
+}
+
+// hasDiskStalled reports whether a node has logged a stall of the disk, which all nodes share.
+func hasDiskStalled(c *clustertest.Cluster) bool {
+	return slices.ContainsFunc(c.GetNodes(), func(node devcluster.Node) bool {
+		return strings.Contains(node.ReadLogTail(1<<20), "the log is stalled")
+	})
 }
 
 func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
@@ -111,9 +123,12 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(c.GetDataDirectory(5))))
 	restartNode(5, current)
 	c.WaitUntil("the format version has risen", func(status *cluster.Status) bool { return status.FormatVersion == format.CurrentVersion })
-	stopBench()
+	// Nodes of release 1.0.0 report a stalled disk as overload. This test stalls none, but its host may.
+	if refusedCount := stopBench(); !hasDiskStalled(c) {
+		require.Zero(t, refusedCount)
+	}
 	stopBench = startBench(t, released, c) // Each series runs once more, wholly in version 2.
-	stopBench()
+	require.Zero(t, stopBench())
 	load.Stop()
 	requireContent(t, connectClient(t, c))
 
@@ -152,18 +167,20 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	c.RequireSuccess("verify")
 }
 
-func checkBenchRun(bench *exec.Cmd) error {
+// checkBenchRun fails for any failed request but a refusal for overload, which it counts.
+func checkBenchRun(bench *exec.Cmd) (refusedCount uint64, err error) {
 	var diagnostics strings.Builder
 	bench.Stderr = &diagnostics
 	output, err := bench.Output()
 	var report struct {
 		ErrorCount   *uint64 `json:"error_count"`
 		DroppedCount uint64  `json:"dropped_count"`
+		RefusedCount uint64  `json:"refused_count"`
 	}
 	// The exit status covers wrong answers, and error_count the failed requests. It includes those
 	// that bench never sent because its own process stalled, or because of maxBenchInFlight.
-	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > report.DroppedCount {
-		return errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
+	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > report.DroppedCount+report.RefusedCount {
+		return 0, errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
 	}
-	return nil
+	return report.RefusedCount, nil
 }
