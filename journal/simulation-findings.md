@@ -152,5 +152,5 @@ change, so only the dumps support it. An injected disk stall can still cause the
 Beside the seeds, `onelog chaos` ran twice for 5 minutes at 00618ea and once for 2 minutes at 4adb6b4: 680,069 operations, 273 faults, and no violation. It now sends bursts of concurrent retries. In an
 instrumented run of 15 s, 8,170 of them joined a pending original, and 302 took the position of a dropped one.
 
-**Open:** at c668bb1, seed 5241 exceeded the bound on the log's size, which is new in these schedules: 1,097,728 bytes against 1,048,576, with segments of 64 KiB and budgets of 512 KiB. The node had had a held flush
-that began 4 s earlier. 24 reruns passed, and the cause is not known. No seed gave a wrong answer. Two `chaos` runs of 4 minutes at that commit had 416,793 operations, 183 faults and no violation.
+At c668bb1, seed 5241 exceeded the bound on the log's size, which is new in these schedules: 1,097,728 bytes against 1,048,576, with segments of 64 KiB and budgets of 512 KiB. The node had had a held flush
+that began 4 s earlier. 24 reruns passed; [exact replay](simulation-seeds.md) later found the cause. No seed gave a wrong answer. Two `chaos` runs of 4 minutes at that commit had 416,793 operations, 183 faults and no violation.

@@ -2,7 +2,7 @@
 
 SIGKILL keeps the page cache, so tests on real processes say nothing about where the syncs are. They also cover few interleavings per minute. The
 simulation (`internal/testkit/sim`) runs production nodes, controllers and clients on an in-memory disk and network, in one `testing/synctest` bubble.
-[simulation-findings.md](simulation-findings.md) lists the bugs that it found.
+[simulation-findings.md](simulation-findings.md) lists the bugs that it found, and [simulation-seeds.md](simulation-seeds.md) covers exact replay, which came later.
 
 ## Decisions
 

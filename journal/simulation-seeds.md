@@ -1,0 +1,80 @@
+# Simulation seeds: exact replay, and the seeds that have failed
+
+CI refused a submission for `TestDrain_ThatShrinksTheMetadataGroupLeavesNoPlaceholder`, which had passed locally. A seed fixed a simulation's inputs but not its schedule, so a rare failure could
+neither be repeated nor searched for. Under the overlay of `tools/replay`, `REPLAY_SEED` fixes the schedule too. Every commit changes the schedules, so a test has to pass with all of them, not with seed 0.
+
+## The first sweep
+
+At 807de4b, with the overlay and the `invariants` tag:
+
+| Runs | Failures | Cause |
+|---|---|---|
+| Each directed test with `REPLAY_SEED` 1 to 100 | 13, all in the drain test | The fixture |
+| Random faults, seeds 1 to 1,000 | 0 | |
+| Seed 5241 with `REPLAY_SEED` 1 to 200 | 14 | The log store |
+
+The fixture's `callAdmin` asked each node once, and returned the last refusal when the metadata leader changed. It now uses the production admin client. The removal of a replica, a Join, a put on a clone and
+a comparison of checksums also made one attempt where they only set up or observe, and now retry. The mutation `removal_before_topology` shows that the drain test still finds its bug, with 20 of 20 schedules.
+
+## Seed 5241: one append extended a segment sevenfold
+
+It had failed once, and 24 reruns had passed. With replay, one print statement showed the cause. A follower's flush was held for 4 s, so it took no entries. It then caught up with as many as its log had room
+for, which is nearly the whole replay budget: 468 KiB, as one record. A record was never divided, so it extended a segment of 64 KiB to 472 KiB. The retention assumes an active segment of normal size, and kept
+seven older ones. The log had 1,048 KiB against the test's bound of 1,024. No answer was wrong. With the default segments of 32 MiB, it takes an append above that size.
+
+**A wrong guess** blamed the held flush itself, and the files to which its entries are moved. There were none at that moment.
+
+| Option | Verdict |
+|---|---|
+| Count the extension when dropping segments | The log is still too large until the maintainer's next pass, which the monitor saw |
+| Limit the room that a follower is granted | The leader would send the rest again, and the room is divided among workers, so default settings would change too |
+| **Divide the append between entries, in the writer** | Chosen. A crash between two parts leaves the same log as a shorter append. The format is unchanged, and other frames pay one comparison |
+
+Only the last was built. With it alone, the 14 failing schedules passed at 807de4b. `TestAppend_OfSeveralSegmentsStaysWithinRetentionAndLeavesAPrefixAfterACrash` needs no schedule: without the
+change its log has 608 KiB against a budget of 448. A single entry above the segment size still extends its segment.
+
+## Seed 72: checksums are slow again
+
+The final comparison gave each attempt 10 s. At the seed's 128 KiB/s, 1.3 MB take longer than that, so no attempt could succeed, whatever the product did. Checksums then got their own rate of 256 MiB/s. That was right for
+the product, but no simulation had a slow checksum any more, and a review judged that weaker.
+
+Half of the seeds again read checksums at 128 KiB/s. In those, an attempt may take the 2 minutes that the whole comparison has, and the other simulations keep 10 s. The comparison now asks all replicas at once, as
+`onelog verify` does, because the scrub replaces a checksum that nobody waits for.
+
+## Every seed that has failed
+
+All are in `fixedSeeds`. A seed keeps its options and roughly its faults, but not the schedule that failed, so the fixes also have directed tests. [simulation-findings.md](simulation-findings.md) has the earlier ones.
+
+| Seeds | Kind | Cause | State |
+|---|---|---|---|
+| 272 | **Wrong answer**: a lease expired 880 ms early | Its TTL counted from an older entry's time ([time.md](time.md)) | Fixed earlier |
+| 36, 72, 638 | No recovery | A snapshot outlasted the log's retention | Fixed earlier |
+| 615 | No recovery | A metadata voter was removed before its leader had the topology | Fixed earlier |
+| 228 | No return to the preferred leader | Short throttling restarted a long delay | Fixed earlier |
+| 8435 | No final comparison | A late repair, and abandoned checksums | Fixed earlier |
+| 72 | No final comparison | The test's timeout | Test replaced |
+| 5241 | Log above its budget | An undivided append | Fixed |
+| 5293, 7193 | Simulated time stood still | The simulation: a read slept while Pebble's mutex waited for it | Avoided for read latency. An injected disk stall can still cause it |
+
+The seeds of the first five bugs were not recorded.
+
+## Real time
+
+The watchdog allowed a simulation 5 minutes of real time, which freezes or a busy host could use up. It now fires when simulated time has stood still for 120 of its own one-second sleeps, so a freeze counts as one. A
+simulation that waits without a timeout fails after 15 simulated minutes. The history check counts steps instead of seconds.
+
+Flushes and compactions lower their thread's priority, and a simulation waits for them at every step. They no longer do so in simulations. In one pair of concurrent runs on a host with a load average above 200, a
+snapshot scenario took 8.0 s instead of 11.3 s, and a random seed 1.4 s instead of 1.2 s, so the gain is uncertain.
+
+### What does not replay
+
+Two runs of the package with the `invariants` tag, in different orders and with different `GOGC`, gave the same number of operations in 329 of 330 simulations. Seeds 638 and 7193 also diverged when run alone. A trace of every
+goroutine switch led to Pebble: with the tag `invariants` or `-race`, it disables a seek optimization according to a hash of the iterator's address. A lookup then reads another number of blocks, and each takes simulated
+time. Both seeds have blocks of 1 KiB. Without the tag, five runs of each had identical logs.
+
+The go command accepts no overlay of the module cache, and dropping the tag would drop the assertions, so this remains. Repeat such a failure a few times, or search for it without the tag.
+
+## Mutations
+
+`test/mutation` builds its tests with the overlay and fixes their seeds. With `-seeds 10`, which requires a test to fail with each of ten schedules, all 82 mutations were detected by the first test in their list.
+Only `flush_leaves_cached_records` depends on the random faults, where one of the 22 seeds is enough.
