@@ -72,7 +72,17 @@ A pause of the client used up the 3 s for which it waits for the other endpoints
 
 A write without an identity still ends as unknown if its commit stalls for 2 s. Keeping it until its deadline would hold the worker's admission limit, and a leader with a stalled log gives up its leadership anyway.
 
+## A deadlock that the 5 s had hidden
+
+Without the cap on forwarding, `test/limits` hung under disk stalls, in its first such run, with the pools for input and requests full on all three nodes. A request holds memory while it is forwarded, and its copy waited for
+the same pools on the leader, which were full of requests that this node was forwarding, some to itself. The timeout had broken that cycle, and the test's retries had hidden the timeouts. Unary calls with a long deadline could always meet it.
+
+Streams of nodes now have pools of their own, a quarter as large. Their requests are never forwarded again, so no wait is circular. A directed test deadlocks without them. Their size was not tuned, and the throughput of large
+forwarded values was not measured. Restoring the cap was rejected: it ignores the deadline, and leaves the deadlock to unary calls.
+
+By reading, the limit of connections has the same shape: while every connection of a node is busy forwarding, a new connection of a forwarder waits. That lasts until the callers' deadlines, and is not fixed.
+
 ## Tests
 
 `test/limits` repeated a request up to 5 times after a timeout or a change of leader, which could hide a lost response. Its requests now carry the test's deadline. It repeats only a refusal by the limiter, which is a
-correct answer to its bursts on a slow machine, and on a stream only after all responses have arrived. It passed on two shared cores with 40 freezes of 6 s, in one run.
+correct answer to its bursts on a slow machine, and on a stream only after all responses have arrived. It passed on two shared cores with 40 freezes of 6 s, in one run before the separate pools.

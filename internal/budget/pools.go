@@ -39,6 +39,17 @@ func NewPools(memoryBudget int64) Pools {
 	}
 }
 
+// NewFraction returns separate pools with 1/divisor of the limits.
+func (p Pools) NewFraction(divisor int64) Pools {
+	divide := func(b *Budget) *Budget { return &Budget{limit: b.limit / divisor, probationSize: b.probationSize} }
+	return Pools{Input: divide(p.Input), Requests: divide(p.Requests), Results: divide(p.Results)}
+}
+
+// GetUsage returns the bytes that all stages hold.
+func (p Pools) GetUsage() int64 {
+	return p.Input.GetUsage() + p.Requests.GetUsage() + p.Results.GetUsage()
+}
+
 // Connection has the accounts of one client connection.
 type Connection struct {
 	Input, Requests, Results *Account

@@ -94,7 +94,11 @@ func (s *Server) checkCaller(ctx context.Context, method string) error {
 	if s.config.CheckCaller == nil || method == nodev1.Node_GetTopology_FullMethodName {
 		return nil
 	}
-	return s.config.CheckCaller(ctx, rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) }))
+	return s.config.CheckCaller(ctx, getCallerProcess(ctx))
+}
+
+func getCallerProcess(ctx context.Context) rpc.Process {
+	return rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
 }
 
 // runPrivileged authorizes, runs and logs an administrative call. Only streams

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
@@ -22,8 +23,12 @@ const (
 
 // connection is a client's socket with its accounts.
 type connection struct {
+	*clientSocket
+	memory budget.Connection
+}
+
+type clientSocket struct {
 	net.Conn
-	memory   budget.Connection
 	listener *listener
 	// busyCount counts the calls and streams that have requests in progress.
 	busyCount atomic.Int64
@@ -37,6 +42,14 @@ type connection struct {
 type connectionAddress struct {
 	net.Addr
 	connection *connection
+}
+
+// selectAccounts returns the connection of a stream of caller. A node's stream carries forwarded requests.
+func (c *connection) selectAccounts(caller rpc.Process) *connection {
+	if caller.ID == "" {
+		return c
+	}
+	return &connection{c.clientSocket, c.listener.server.forwardedPools.NewConnection()}
 }
 
 func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
@@ -103,7 +116,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, memory: l.server.pools.NewConnection(), listener: l}
+	c := &connection{&clientSocket{Conn: socket, listener: l}, l.server.pools.NewConnection()}
 	for !l.isClosed.Load() {
 		isAdmitted, idle := l.admitConnection(c)
 		switch l.isFull.Store(!isAdmitted); {
@@ -136,13 +149,13 @@ func (l *listener) admitConnection(c *connection) (isAdmitted bool, idle *connec
 	isPortFull := l.connectionCount >= getPortLimit(limit)
 	if !isPortFull && len(s.connections) < limit {
 		c.idleSince.Store(int64(now))
-		s.connections[c] = struct{}{}
+		s.connections[c.clientSocket] = c
 		l.connectionCount++
 		s.metrics.connectionCount.Inc()
 		return true, nil
 	}
 	earliest := int64(now - minIdleTime)
-	for other := range s.connections {
+	for _, other := range s.connections {
 		if (other.listener == l || !isPortFull) && other.busyCount.Load() == 0 && other.idleSince.Load() <= earliest {
 			idle, earliest = other, other.idleSince.Load()
 		}
@@ -153,7 +166,7 @@ func (l *listener) admitConnection(c *connection) (isAdmitted bool, idle *connec
 func (l *listener) removeConnection(c *connection) {
 	s := l.server
 	s.connectionMutex.Lock()
-	delete(s.connections, c)
+	delete(s.connections, c.clientSocket)
 	l.connectionCount--
 	s.connectionMutex.Unlock()
 	s.metrics.connectionCount.Dec()

@@ -32,6 +32,9 @@ const (
 	// of a request that may have large results. A larger result takes a second hop.
 	forwardedResultSize = 16 << 10
 
+	// forwardedPoolDivisor is the ratio of the clients' pools to those for forwarded requests.
+	forwardedPoolDivisor = 4
+
 	// memoryTimeout bounds each wait for a budget of a unary or HTTP request without a deadline.
 	memoryTimeout = time.Minute
 )

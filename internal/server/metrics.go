@@ -29,7 +29,7 @@ type metrics struct {
 	idleConnectionCount, stalledConnectionCount prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer, pools budget.Pools, node Node) metrics {
+func newMetrics(registry prometheus.Registerer, pools, forwardedPools budget.Pools, node Node) metrics {
 	factory := promauto.With(registry)
 	responseCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "onelog_api_responses_total", Help: "Responses to reads and writes, including redirects and leader probes.",
@@ -45,10 +45,12 @@ func newMetrics(registry prometheus.Registerer, pools budget.Pools, node Node) m
 		}
 		return result
 	}
-	for name, pool := range map[string]*budget.Budget{"input": pools.Input, "requests": pools.Requests, "results": pools.Results} {
+	for name, stage := range map[string][2]*budget.Budget{
+		"input": {pools.Input, forwardedPools.Input}, "requests": {pools.Requests, forwardedPools.Requests}, "results": {pools.Results, forwardedPools.Results},
+	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "onelog_api_memory_bytes", Help: "Memory that is charged to clients.", ConstLabels: prometheus.Labels{"pool": name},
-		}, func() float64 { return float64(pool.GetUsage()) })
+		}, func() float64 { return float64(stage[0].GetUsage() + stage[1].GetUsage()) })
 	}
 	closedCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "onelog_api_closed_connections_total", Help: "Connections that were closed to admit or serve other clients.",

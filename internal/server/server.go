@@ -77,7 +77,9 @@ type Server struct {
 	group, framedConnections sync.WaitGroup
 
 	startTime time.Time
-	pools     budget.Pools
+	// A request holds bytes of pools while it is forwarded, and its copy needs bytes of the leader's
+	// forwardedPools. With one set of pools, nodes that forward to each other or to themselves would deadlock.
+	pools, forwardedPools budget.Pools
 	// callBytes bounds the goroutines and receive windows of gRPC calls.
 	callBytes *semaphore.Weighted
 	// unaryCount counts the unary and HTTP requests in progress. Their callers can open any number
@@ -85,7 +87,7 @@ type Server struct {
 	unaryCount atomic.Int32
 
 	connectionMutex  sync.Mutex
-	connections      map[*connection]struct{}
+	connections      map[*clientSocket]*connection
 	connectionClosed chan struct{}
 }
 
@@ -94,23 +96,25 @@ func New(config Config) *Server {
 	overheadBudget := max(config.MemoryBudget/overheadDivisor, minOverheadBudget)
 	config.MaxConnectionCount = min(cmp.Or(config.MaxConnectionCount, math.MaxInt), int(overheadBudget/connectionOverhead))
 	pools := budget.NewPools(config.MemoryBudget)
+	forwardedPools := pools.NewFraction(forwardedPoolDivisor)
 	draining, startDraining := context.WithCancel(context.Background())
 	return &Server{
 		config:           config,
-		metrics:          newMetrics(config.Registry, pools, config.Node),
+		metrics:          newMetrics(config.Registry, pools, forwardedPools, config.Node),
 		draining:         draining,
 		startDraining:    startDraining,
 		startTime:        time.Now(),
 		pools:            pools,
+		forwardedPools:   forwardedPools,
 		callBytes:        semaphore.NewWeighted(overheadBudget),
-		connections:      map[*connection]struct{}{},
+		connections:      map[*clientSocket]*connection{},
 		connectionClosed: make(chan struct{}, 1),
 	}
 }
 
 // GetChargedBytes returns the memory that requests hold.
 func (s *Server) GetChargedBytes() int64 {
-	return s.pools.Input.GetUsage() + s.pools.Requests.GetUsage() + s.pools.Results.GetUsage()
+	return s.pools.GetUsage() + s.forwardedPools.GetUsage()
 }
 
 // getUptime returns the monotonic time since New, which is never 0.

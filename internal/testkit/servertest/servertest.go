@@ -181,7 +181,8 @@ func StartClusterWithBudget(t *testing.T, memoryBudget int64) *Cluster {
 func (c *Cluster) StartNode(id uint32) {
 	n := &Node{id: id, loop: eventloop.New(), cluster: c, Process: c.Fabric.Start(fmt.Sprintf("node%d", id))}
 	n.Server = server.New(server.Config{
-		Node: n, Dialer: rpc.Dialer{Network: n.Process}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), MemoryBudget: c.memoryBudget,
+		Node: n, Dialer: rpc.Dialer{Network: n.Process, Caller: rpc.Process{ID: fmt.Sprint(id), RegisteredAddress: GetAddress(id)}},
+		Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), MemoryBudget: c.memoryBudget,
 	})
 	n.GRPC = n.NewGRPCServer(nil)
 	httpServer := n.NewHTTPServer(http.NewServeMux(), GetAddress(id))
