@@ -3,9 +3,11 @@
 package monitoring_test
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,7 +15,9 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -36,15 +40,20 @@ func fetchPath(t *testing.T, expectedStatus int, node devcluster.Node, config *t
 func sumMetrics(t *testing.T, config *tls.Config, nodes ...devcluster.Node) map[string]float64 {
 	sums := map[string]float64{}
 	for _, node := range nodes {
-		for line := range strings.Lines(fetchPath(t, http.StatusOK, node, config, "/metrics")) {
-			if separator := strings.LastIndexByte(line, ' '); line[0] != '#' {
-				value, err := strconv.ParseFloat(strings.TrimSpace(line[separator:]), 64)
-				require.NoError(t, err, line)
-				sums[line[:separator]] += value
-			}
-		}
+		addSeries(t, sums, fetchPath(t, http.StatusOK, node, config, "/metrics"))
 	}
 	return sums
+}
+
+// addSeries adds each series of text, which has the Prometheus text format, to sums.
+func addSeries(t *testing.T, sums map[string]float64, text string) {
+	for line := range strings.Lines(text) {
+		if separator := strings.LastIndexByte(line, ' '); line[0] != '#' {
+			value, err := strconv.ParseFloat(strings.TrimSpace(line[separator:]), 64)
+			require.NoError(t, err, line)
+			sums[line[:separator]] += value
+		}
+	}
 }
 
 // startSecureCluster returns a cluster with TLS, and a loader of its certificates by name.
@@ -91,27 +100,60 @@ func TestAlertRulesAndManual_NameOnlyExistingSeries(t *testing.T) {
 	}
 }
 
+const stageMetric = "onelog_request_stage_duration_seconds"
+
+func getStage(sums map[string]float64, suffix, requestType, stage string) float64 {
+	return sums[fmt.Sprintf("%s_%s{stage=%q,type=%q}", stageMetric, suffix, stage, requestType)]
+}
+
+// sendWritesAndScans sends count requests of each type.
+func sendWritesAndScans(ctx context.Context, t *testing.T, store *client.Client, count int) {
+	for range count {
+		_, err := store.Increment(ctx, "{a}/counter", 1)
+		require.NoError(t, err)
+		_, err = store.ScanPage(ctx, "{a}/", "", 1, client.WithConsistency(client.Linearizable))
+		require.NoError(t, err)
+	}
+}
+
+// During an election or a stall a client also probes for the leader, which is a read
+// without this stage. So the exact count needs simulated time.
+func TestMetrics_CountAnEngineReadForEveryScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		simulated := clustertest.StartSimulatedNode(t, 1)
+		sendWritesAndScans(t.Context(), t, simulated.Client, 2000)
+		recorder := httptest.NewRecorder()
+		promhttp.HandlerFor(simulated.Registry, promhttp.HandlerOpts{}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		sums := map[string]float64{}
+		addSeries(t, sums, recorder.Body.String())
+		require.Positive(t, getStage(sums, "count", "read", "total"))
+		require.Equal(t, getStage(sums, "count", "read", "total"), getStage(sums, "count", "read", "engine_read"))
+	})
+}
+
 func TestMetrics_FollowLoadAndALostMajority(t *testing.T) {
 	const shardCount = 8
 	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: shardCount})
-	store := nodes.NewClient()
-	getStage := func(sums map[string]float64, suffix, requestType, stage string) float64 {
-		return sums[fmt.Sprintf("onelog_request_stage_duration_seconds_%s{stage=%q,type=%q}", suffix, stage, requestType)]
-	}
+	store, ctx := nodes.NewClient(), devtest.NewContext(t)
 	var sums map[string]float64
-	ctx := devtest.NewContext(t)
-	devtest.WaitUntil(t, "a sampled write, a sampled read and one leader per shard", func() bool {
-		for range 100 {
-			_, err := store.Increment(ctx, "{a}/counter", 1)
-			require.NoError(t, err)
-			_, err = store.ScanPage(ctx, "{a}/", "", 1, client.WithConsistency(client.Linearizable))
-			require.NoError(t, err)
-		}
+	devtest.WaitUntil(t, "a sampled write, a sampled scan and one leader per shard", func() bool {
+		sendWritesAndScans(ctx, t, store, 100)
 		sums = sumMetrics(t, nil, nodes.GetNodes()...)
-		return getStage(sums, "count", "write", "total") > 0 && getStage(sums, "count", "read", "total") > 0 && sums["onelog_leaders"] == shardCount+1
+		return getStage(sums, "count", "write", "total") > 0 && getStage(sums, "count", "read", "engine_read") > 0 && sums["onelog_leaders"] == shardCount+1
+	})
+	// A scrape is not atomic, and a probe or a repeated attempt can finish during one.
+	devtest.WaitUntil(t, "two scrapes with equal stages", func() bool {
+		previous := sums
+		sums = sumMetrics(t, nil, nodes.GetNodes()...)
+		for name, value := range sums {
+			if strings.HasPrefix(name, stageMetric) && value != previous[name] {
+				return false
+			}
+		}
+		return true
 	})
 
-	for requestType, stages := range map[string][]string{"write": {"queue", "commit"}, "read": {"queue", "engine_read", "read_confirmation"}} {
+	for requestType, stages := range map[string][]string{"write": {"queue", "commit"}, "read": {"queue", "read_confirmation"}} {
 		stageSum := 0.0
 		for _, stage := range []string{"queue", "engine_read", "commit", "read_confirmation"} {
 			stageSum += getStage(sums, "sum", requestType, stage)
