@@ -42,6 +42,7 @@ The earlier client already repeated the former.
 
 `recover` took one refused connection as the loss of a node. It now waits for the whole 3 s. The directed test of that wait failed with 3 of 100 replay seeds, and the
 cause was an older fault: a node that was named as lost and answered `starting` was fenced, and its log was discarded. `recover` now waits for such a node, and then refuses.
+The same test later failed with 3 other seeds of 100: gRPC's `WaitForReady` covers a refused connection, but not a call on a connection that the crash has just reset. That survey now repeats every failed call.
 
 ## Costs
 

@@ -81,7 +81,7 @@ Timeouts exclude stalls of this host.`,
 func observeCluster(ctx context.Context, options chaos.Options, flags *clientFlags) (*chaos.Report, error) {
 	dialer, err := flags.getDialer()
 	if err == nil {
-		connectCtx, cancel := context.WithTimeout(ctx, options.RecoveryTimeout)
+		connectCtx, cancel := cluster.WithRunningTimeout(ctx, chaos.ConnectTimeout)
 		_, err = flags.findCluster(connectCtx)
 		cancel()
 	}

@@ -285,7 +285,7 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 
 func surveyInto(ctx context.Context, survey **Survey) func(*Connections, *nodev1.Topology) error {
 	return func(connections *Connections, topology *nodev1.Topology) error {
-		*survey = pollTopology(ctx, connections, topology)
+		*survey = pollTopology(ctx, topology, connections.GetStatus)
 		return nil
 	}
 }

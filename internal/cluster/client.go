@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -71,9 +70,9 @@ func (c *Client) TakeSurvey(ctx context.Context) *Survey {
 }
 
 // TakeCompleteSurvey is TakeSurvey for a decision that depends on the failure of nodes. It
-// waits for the whole statusTimeout even for a node that refuses connections.
+// waits for the whole statusTimeout even for a node that refuses or resets connections.
 func (c *Client) TakeCompleteSurvey(ctx context.Context) *Survey {
-	survey := TakeSurvey(ctx, c.Connections, c.GetTopology(), grpc.WaitForReady(true))
+	survey := takeSurvey(ctx, c.Connections, c.GetTopology(), c.waitForStatus)
 	c.offerTopology(survey.Topology)
 	return survey
 }
@@ -235,7 +234,7 @@ func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	survey := pollTopology(ctx, c.Connections, plan.Topology)
+	survey := pollTopology(ctx, plan.Topology, c.GetStatus)
 	var progress Progress
 	for id, desired := range plan.Topology.Shards {
 		membership, target := survey.Shards[id].Membership, plan.Targets[uint32(id)]

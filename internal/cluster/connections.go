@@ -89,9 +89,21 @@ func (c *Connections) getConnection(address string) (*grpc.ClientConn, error) {
 }
 
 // GetStatus makes one attempt to get the status of the node at address.
-func (c *Connections) GetStatus(ctx context.Context, address string, omitReplicas bool, options ...grpc.CallOption) (nodeStatus *nodev1.NodeStatus, err error) {
+func (c *Connections) GetStatus(ctx context.Context, address string, omitReplicas bool) (nodeStatus *nodev1.NodeStatus, err error) {
 	err = ProbeNode(ctx, statusTimeout, func(ctx context.Context) (err error) {
-		nodeStatus, err = c.GetNode(address).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas}, options...)
+		nodeStatus, err = c.GetNode(address).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas})
+		return err
+	})
+	return nodeStatus, err
+}
+
+// waitForStatus is GetStatus for a node whose failure has consequences. Neither a refused nor
+// a reset connection ends it before statusTimeout.
+func (c *Connections) waitForStatus(ctx context.Context, address string, omitReplicas bool) (nodeStatus *nodev1.NodeStatus, err error) {
+	ctx, cancel := WithRunningTimeout(ctx, statusTimeout)
+	defer cancel()
+	err = retry.Run(ctx, func() (err error) {
+		nodeStatus, err = c.GetNode(address).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas}, grpc.WaitForReady(true))
 		return err
 	})
 	return nodeStatus, err

@@ -153,7 +153,7 @@ func (c *Client) resolveLeaderChanges(ctx context.Context, survey *Survey, earli
 		}
 		if later == nil {
 			_ = clock.Sleep(ctx, sampleInterval)
-			later = pollTopology(ctx, c.Connections, survey.Topology)
+			later = pollTopology(ctx, survey.Topology, c.GetStatus)
 		}
 		survey.Shards[id] = later.Shards[id]
 	}

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -83,8 +81,14 @@ type Survey struct {
 }
 
 // TakeSurvey polls all nodes of a topology, or of a newer one that a node holds.
-func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.Topology, options ...grpc.CallOption) *Survey {
-	survey := pollTopology(ctx, connections, topology, options...)
+func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.Topology) *Survey {
+	return takeSurvey(ctx, connections, topology, connections.GetStatus)
+}
+
+type statusFunc func(ctx context.Context, address string, omitReplicas bool) (*nodev1.NodeStatus, error)
+
+func takeSurvey(ctx context.Context, connections *Connections, topology *nodev1.Topology, getStatus statusFunc) *Survey {
+	survey := pollTopology(ctx, topology, getStatus)
 	newest, version := "", topology.Version
 	for _, descriptor := range topology.Nodes {
 		if nodeStatus := survey.Statuses[descriptor.Id]; nodeStatus.GetTopologyVersion() > version {
@@ -93,18 +97,18 @@ func TakeSurvey(ctx context.Context, connections *Connections, topology *nodev1.
 	}
 	if newest != "" {
 		if newer, err := FetchTopology(ctx, connections, []string{newest}); err == nil {
-			return pollTopology(ctx, connections, newer, options...)
+			return pollTopology(ctx, newer, getStatus)
 		}
 	}
 	return survey
 }
 
-func pollTopology(ctx context.Context, connections *Connections, topology *nodev1.Topology, options ...grpc.CallOption) *Survey {
+func pollTopology(ctx context.Context, topology *nodev1.Topology, getStatus statusFunc) *Survey {
 	statuses := make([]*nodev1.NodeStatus, len(topology.Nodes))
 	failures := make([]error, len(topology.Nodes))
 	_ = RunAll(len(topology.Nodes), func(index int) error {
 		descriptor := topology.Nodes[index]
-		statuses[index], failures[index] = connections.GetStatus(ctx, descriptor.ClientAddress, false, options...)
+		statuses[index], failures[index] = getStatus(ctx, descriptor.ClientAddress, false)
 		if failures[index] == nil {
 			failures[index] = planner.CheckIdentity(topology, descriptor.Id, statuses[index])
 		}
