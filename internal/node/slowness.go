@@ -109,8 +109,13 @@ func describeOutlier(own *latencyReport, peers []latencyReport, load ownLoad) st
 	for kind := range latencyKindCount {
 		var means []time.Duration
 		for _, peer := range peers {
-			if peer.means[kind] > 0 {
-				means = append(means, peer.means[kind])
+			mean := peer.means[kind]
+			if kind == readLatency && mean > 0 {
+				// A peer's few reads can miss a shared stall, which its syncs show.
+				mean = max(mean, peer.means[syncLatency])
+			}
+			if mean > 0 {
+				means = append(means, mean)
 			}
 		}
 		if len(means) < minComparedCount || load.explainsLatency(kind) {

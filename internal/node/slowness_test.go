@@ -33,6 +33,15 @@ func TestDescribeOutlier_ComparesEachLatencyWithMostPeers(t *testing.T) {
 	}
 }
 
+func TestDescribeOutlier_IgnoresSlowReadsDuringAStallThatThePeersSyncsShow(t *testing.T) {
+	reports := newReports(readLatency, 60, 2, 2, 2, 2)
+	require.NotEmpty(t, describeOutlier(&reports[0], reports[1:], ownLoad{}))
+	for index := range reports {
+		reports[index].means[syncLatency] = 300 * time.Millisecond
+	}
+	require.Empty(t, describeOutlier(&reports[0], reports[1:], ownLoad{}))
+}
+
 func TestDescribeOutlier_IgnoresDelaysFromTheNodesOwnLoad(t *testing.T) {
 	for load, explainedKinds := range map[ownLoad][]latencyKind{
 		{loopDelay: 20 * time.Millisecond}: {syncLatency, readLatency, roundTripLatency},
