@@ -227,6 +227,12 @@ func (w *worker) finishFlush(flushed []*hostedReplica, err error) {
 	}
 	for _, hosted := range w.replicas {
 		f.hasLargeShard = f.hasLargeShard || hosted.flush.usage.exceeds(f.shardTrigger)
+	}
+	w.resumeWaiting()
+}
+
+func (w *worker) resumeWaiting() {
+	for _, hosted := range w.replicas {
 		if hosted.ResumeWaiting() {
 			w.markDirty(hosted)
 		}

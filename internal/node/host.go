@@ -36,6 +36,7 @@ func (w *worker) IsLightlyLoaded() bool { return w.isLightlyLoaded.Load() }
 
 func (w *worker) IsThrottled(r *consensus.Group) bool {
 	_, isLow := w.getLogRoom()
+	w.awaitsLogRoom = w.awaitsLogRoom || isLow
 	return isLow || w.store.logStalled.Load() || w.store.log.GetFlushLag() != logstore.FlushLagNone || w.exceedsLimits(r, throttledPercent)
 }
 

@@ -78,6 +78,9 @@ type worker struct {
 
 	// The remaining fields belong to the worker's goroutine.
 
+	// awaitsLogRoom is set while a replica may be throttled because the log's room was low.
+	awaitsLogRoom bool
+
 	// shards is indexed by shard ID, and replicas lists its elements that are not nil.
 	shards, replicas, dirty []*hostedReplica
 	// runnable are the replicas with tasks that have not started.
@@ -222,6 +225,12 @@ func (w *worker) handleInput() {
 	input := w.takeInbox()
 	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.actions) > 0
 	w.releaseResponses()
+	// A move, or another worker's flush, frees room without a callback on this worker.
+	if w.awaitsLogRoom {
+		if _, w.awaitsLogRoom = w.getLogRoom(); !w.awaitsLogRoom {
+			w.resumeWaiting()
+		}
+	}
 	for _, received := range input.frames {
 		w.handleFrame(received)
 	}
