@@ -79,14 +79,18 @@ func TestRestart_DiscardsOnlyUnsyncedRecordsAfterTornAppends(t *testing.T) {
 		key := s.getKey(testedShard, "key")
 		for round := range 10 {
 			require.EqualValues(s.t, round+1, s.applyRequest(newIncrement(key)).Results[0].Counter)
-			var crashes []<-chan struct{}
+			crashes := make(chan struct{}, len(s.nodes))
 			for _, machine := range s.nodes {
-				crashes = append(crashes, machine.interceptNth(1, isLogSync, func(simdisk.Operation) error {
+				machine.interceptNth(1, isLogSync, func(simdisk.Operation) error {
 					machine.crashProcess(simdisk.TornPowerLoss)
+					crashes <- struct{}{}
 					return nil
-				}))
+				})
 			}
-			s.waitForEvent(crashes[0], "an append")
+			// The others may crash before they have sent a given node an entry, but a majority appends.
+			for range len(s.nodes)/2 + 1 {
+				s.waitForEvent(crashes, "an append")
+			}
 			time.Sleep(50 * time.Millisecond)
 			for _, machine := range s.nodes {
 				machine.setInterceptor(nil)

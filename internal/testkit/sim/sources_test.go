@@ -16,6 +16,8 @@ func TestRebuild_ReadsFromEveryFollowerAndNotFromTheLeader(t *testing.T) {
 	const valueSize = 32 << 10
 	options := newOptions()
 	options.shardCount, options.memtableBudget = 24, 16<<20
+	// A throttled follower is no source, so the log must hold all values.
+	options.segmentSize, options.replayBudget, options.retentionBudget = 1<<20, 128<<20, 128<<20
 	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
 		s.stopWorkload()
 		for _, shard := range s.listDataShards() {
