@@ -32,7 +32,7 @@ func TestRead_ReturnsTheAcknowledgedValueOrAnErrorDuringRecovery(t *testing.T) {
 func TestRead_SeesTheLastWriteOfAKilledLeader(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, leader *simNode, followers []*simNode) {
 		key := s.getKey(testedShard, "key")
-		s.applyOnAny(newPut(key, "acknowledged"), leader)
+		require.Equal(s.t, outcomeApplied, leader.sendRequest(newPut(key, "acknowledged"), time.Second).Outcome)
 		leader.crashProcess(simdisk.PowerLoss)
 		var answerCount int
 		for startTime := time.Now(); answerCount < 20; time.Sleep(time.Millisecond) {
