@@ -16,6 +16,19 @@ At 807de4b, with the overlay and the `invariants` tag:
 The fixture's `callAdmin` asked each node once, and returned the last refusal when the metadata leader changed. It now uses the production admin client. The removal of a replica, a Join, a put on a clone and
 a comparison of checksums also made one attempt where they only set up or observe, and now retry. The mutation `removal_before_topology` shows that the drain test still finds its bug, with 20 of 20 schedules.
 
+## The second sweep
+
+At ceb2c9f, each directed test again ran with 100 values. Six tests that had passed the first sweep, or were new, failed once each, and one three times. So 100 values miss a rate below 1%, and the soak has to continue.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestHeldFlush_BoundsTheLogAndDelaysNoOtherShard`: 100.7 ms against 100 | The product. The logs' room was low for a few milliseconds, and only a flush on the same worker or the next tick resumed throttled writes | A worker that has seen low room checks it in each cycle. In 24 schedules, 4 writes took over 50 ms before, and none after |
+| `TestSharedDiskStalls_MoveAndSpreadNoLeader` | The product. One node's table reads had a mean of 58.6 ms during stalls of all disks, and its peers' 1.8 ms, so it counted as slow | A peer's sync time also explains a slow read |
+| `TestRebuild_ReadsFromEveryFollowerAndNotFromTheLeader` | The test. Its values exceeded the log's budget, all followers were throttled, and the leader was rightly the source of one shard | Budgets that throttle nothing |
+| `TestRestart_DiscardsOnlyUnsyncedRecordsAfterTornAppends` | The test. It waited for an append on node 1, but the four others had crashed before sending one | It waits for a majority's appends |
+| Two tests hung | The overlay. gRPC retries a stream on a closed connection without blocking, so it kept the run token | The overlay yields in such a loop |
+| `TestAdminRecover_WaitsForSilentNodesAndRefusesALostOneThatAnswersLate`, three times | The product. The survey gave up on nodes that had just crashed, before its timeout | Fixed in the admin client |
+
 ## Seed 5241: one append extended a segment sevenfold
 
 It had failed once, and 24 reruns had passed. With replay, one print statement showed the cause. A follower's flush was held for 4 s, so it took no entries. It then caught up with as many as its log had room
