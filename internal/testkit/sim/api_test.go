@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
@@ -31,6 +33,66 @@ func (n *simNode) newHTTPClient() devtest.HTTPClient {
 	}}
 	n.simulation.t.Cleanup(transport.CloseIdleConnections)
 	return devtest.HTTPClient{Client: &http.Client{Transport: transport}, BaseURL: "http://" + n.host + ":" + httpPort}
+}
+
+// Each node is the leader, a follower or no replica of testedShard.
+func TestDataAPI_AnswersTheFirstAttemptOnEveryNode(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 4, 3
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		tag := "{" + string(s.getKey(testedShard, "tag")) + "}"
+		key, escapedKey := []byte(tag+"key"), url.PathEscape(tag+"key")
+		for _, machine := range s.nodes {
+			httpClient := machine.newHTTPClient()
+			for index, test := range []struct {
+				method, path, body string
+				expected           int
+			}{
+				{"PUT", "/v1/kv/" + escapedKey, "1", 200},
+				{"GET", "/v1/kv/" + escapedKey, "", 200},
+				{"HEAD", "/v1/kv/" + escapedKey, "", 200},
+				{"POST", "/v1/cas/" + escapedKey, `{"expected_value": "1", "value": "2"}`, 200},
+				{"POST", "/v1/cas/" + escapedKey, `{"expected_value": "1", "value": "2"}`, 412},
+				{"POST", "/v1/increment/" + escapedKey, `{"delta": 1}`, 200},
+				{"POST", "/v1/txn", fmt.Sprintf(`{"operations": [{"increment": {"key": %q, "delta": 1}}]}`, key), 200},
+				{"GET", "/v1/scan?prefix=" + url.QueryEscape(tag), "", 200},
+				{"DELETE", "/v1/kv/" + escapedKey, "", 200},
+				{"GET", "/v1/kv/" + escapedKey, "", 404},
+			} {
+				var headers []string
+				if test.method == "POST" {
+					headers = []string{devtest.IdempotencyKeyHeader, fmt.Sprint(machine.host, "-", index)}
+				}
+				reply, err := httpClient.SendOnce(s.ctx, test.method, test.path, strings.NewReader(test.body), headers...)
+				require.NoError(s.t, err, "%s %s on %s", test.method, test.path, machine.host)
+				require.Equal(s.t, test.expected, reply.Status, "%s %s on %s: %s", test.method, test.path, machine.host, reply.Body)
+			}
+
+			newIdempotency := func(suffix string) *onelogv1.Idempotency {
+				return &onelogv1.Idempotency{Key: []byte(machine.host + suffix)}
+			}
+			for _, test := range []struct {
+				method  string
+				message proto.Message
+			}{
+				{"Put", &onelogv1.PutRequest{Key: key, Value: []byte("1")}},
+				{"Get", &onelogv1.GetRequest{Key: key}},
+				{"CompareAndSet", &onelogv1.CompareAndSetRequest{
+					Key: key, Value: []byte("2"), Expected: &onelogv1.CompareAndSetRequest_ExpectedValue{ExpectedValue: []byte("1")}, Idempotency: newIdempotency("-cas"),
+				}},
+				{"Increment", &onelogv1.IncrementRequest{Key: key, Delta: 1, Idempotency: newIdempotency("-increment")}},
+				{"Transact", &onelogv1.TransactRequest{Operations: newPut(key, "4").Operations, Idempotency: newIdempotency("-txn")}},
+				{"Scan", &onelogv1.ScanRequest{Prefix: []byte(tag)}},
+				{"Delete", &onelogv1.DeleteRequest{Key: key}},
+			} {
+				response := new(onelogv1.Response)
+				require.NoError(s.t, machine.connection.Invoke(s.ctx, "/onelog.v1.KV/"+test.method, test.message, response), "%s on %s", test.method, machine.host)
+				require.Equal(s.t, request.Applied, response.Outcome, "%s on %s: %v", test.method, machine.host, response)
+			}
+			_, err := onelogv1.NewKVClient(machine.connection).GetRouting(s.ctx, &onelogv1.GetRoutingRequest{})
+			require.NoError(s.t, err, "GetRouting on %s", machine.host)
+		}
+	})
 }
 
 func TestHTTP_HasNoErrorsWithoutIdentityWhileOtherNodesRestartGracefully(t *testing.T) {
