@@ -96,11 +96,7 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 		return nil, err
 	}
 	defer syncFile.Close()
-	o.host.syncDisk = func() {
-		// Only the duration matters: the nodes report a failing disk.
-		_, _ = syncFile.WriteAt([]byte{0}, 0)
-		_ = syncFile.Sync()
-	}
+	o.host = clock.NewHost(syncFile)
 
 	faults, faultCounts := &injector{o, nodes, network, map[uint32]uint64{}}, map[Kind]int{}
 	err = faults.checkRecovery(ctx, Fault{})

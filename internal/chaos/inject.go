@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -91,7 +92,7 @@ func (i *injector) holdFault(ctx context.Context, fault Fault) error {
 	if fault.Kind == KindKillMajority || fault.Kind == KindSplit {
 		defer i.beginOutage()()
 	}
-	return i.host.sleepFor(ctx, fault.Duration)
+	return i.host.SleepFor(ctx, fault.Duration)
 }
 
 func (i *injector) stopAndRejoin(ctx context.Context, fault Fault) error {
@@ -109,10 +110,20 @@ func (i *injector) stopAndRejoin(ctx context.Context, fault Fault) error {
 func (i *injector) rejoinNodes(ctx context.Context, fault Fault) error {
 	// The waits start with the restart, because rejoinTimeout includes it.
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return i.restartIsolated(ctx, fault) })
+	var hasIsolationEnded atomic.Bool
+	group.Go(func() error {
+		defer hasIsolationEnded.Store(true)
+		return i.restartIsolated(ctx, fault)
+	})
 	group.Go(func() error {
 		return applyToNodes(fault, func(nodeID uint32) error {
-			return i.waitUntil(ctx, checkRejoin, rejoinTimeout, func(ctx context.Context) error { return i.cluster.CheckReadiness(ctx, nodeID) })
+			return i.waitUntil(ctx, checkRejoin, rejoinTimeout, func(ctx context.Context) error {
+				// Readiness without a link to any peer is no evidence of a rejoin.
+				if !hasIsolationEnded.Load() {
+					return fmt.Errorf("node %d is still isolated", nodeID)
+				}
+				return i.cluster.CheckReadiness(ctx, nodeID)
+			})
 		})
 	})
 	return group.Wait()
@@ -130,7 +141,7 @@ func (i *injector) restartIsolated(ctx context.Context, fault Fault) error {
 		if err := i.cluster.Restart(nodeID); err != nil {
 			return err
 		}
-		return i.host.sleepFor(ctx, isolationDuration)
+		return i.host.SleepFor(ctx, isolationDuration)
 	})
 }
 
@@ -182,7 +193,7 @@ func (i *injector) copyDisks(ctx context.Context, fault Fault) error {
 	if err := i.rejoinNodes(ctx, fault); err != nil {
 		return err
 	}
-	return i.host.sleepFor(ctx, sightingDelay)
+	return i.host.SleepFor(ctx, sightingDelay)
 }
 
 func (i *injector) getDataDirectory(nodeID uint32) string {

@@ -38,7 +38,7 @@ var errViolation = errors.New("a check failed")
 // observer runs the load against a cluster and checks all that it sees.
 type observer struct {
 	recoveryTimeout time.Duration
-	host            hostClock
+	host            clock.Host
 	admin           *cluster.Client
 	clients         []*client.Client
 	nodes           map[uint32]*grpc.ClientConn
@@ -57,7 +57,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 		recoveryTimeout: options.RecoveryTimeout, nodes: map[uint32]*grpc.ClientConn{},
 		results: &resultSet{checks: map[string]history.CheckResult{}}, stopWorkload: func() {}, stopProbes: func() {},
 	}
-	connectContext, cancel := o.host.startTimeout(ctx, ConnectTimeout)
+	connectContext, cancel := o.host.StartTimeout(ctx, ConnectTimeout)
 	defer cancel()
 	if o.admin, err = cluster.Connect(connectContext, dialer.Dial, endpoints); err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (o *observer) beginOutage() (end func()) {
 // waitUntil polls check until it returns nil, and records the result under
 // checkName. After timeout on the host clock it returns errViolation.
 func (o *observer) waitUntil(ctx context.Context, checkName string, timeout time.Duration, check func(context.Context) error) error {
-	checkContext, cancel := o.host.startTimeout(ctx, timeout)
+	checkContext, cancel := o.host.StartTimeout(ctx, timeout)
 	defer cancel()
 	lastErr := clock.WaitUntil(checkContext, pollInterval, func() error { return check(checkContext) })
 	if lastErr == nil {

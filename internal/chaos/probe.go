@@ -119,7 +119,7 @@ func (p *probes) readCounters(ctx context.Context, nodeID uint32, connection *gr
 	acknowledgedValues, restartValues, outageNumber := p.getAcknowledgedValues(), p.restartValues[nodeID].Load(), p.outageNumber.Load()
 	ctx, cancel := context.WithTimeout(ctx, probeReadTimeout)
 	defer cancel()
-	responses := SendToNode(ctx, connection, requests)
+	responses, _ := SendToNode(ctx, connection, requests)
 	isOutage := outageNumber%2 == 1 && outageNumber == p.outageNumber.Load()
 	for index, response := range responses {
 		counterIndex, consistency := counterIndexes[index], requests[index].Consistency
@@ -141,10 +141,11 @@ func (p *probes) readCounters(ctx context.Context, nodeID uint32, connection *gr
 }
 
 // SendToNode sends requests to one node, without forwarding or retries, and
-// sets their IDs. The result is parallel to requests. A request without a
+// sets their IDs. responses is parallel to requests. A request without a
 // response before the end of ctx or of the stream has an unknown outcome.
-func SendToNode(ctx context.Context, connection *grpc.ClientConn, requests []*onelogv1.Request) []*onelogv1.Response {
-	responses := make([]*onelogv1.Response, len(requests))
+// isOpened is false if the stream could not be opened.
+func SendToNode(ctx context.Context, connection *grpc.ClientConn, requests []*onelogv1.Request) (responses []*onelogv1.Response, isOpened bool) {
+	responses = make([]*onelogv1.Response, len(requests))
 	for index := range requests {
 		requests[index].Id, responses[index] = uint64(index), &onelogv1.Response{Outcome: request.Unknown}
 	}
@@ -154,7 +155,7 @@ func SendToNode(ctx context.Context, connection *grpc.ClientConn, requests []*on
 	rpc.SkipBackoff(connection)
 	stream, err := onelogv1.NewKVClient(connection).Stream(ctx)
 	if err != nil || stream.Send(&onelogv1.RequestBatch{Requests: requests, DisableForwarding: true}) != nil {
-		return responses
+		return responses, err == nil
 	}
 	for receivedCount := 0; receivedCount < len(requests); {
 		batch, err := stream.Recv()
@@ -166,5 +167,5 @@ func SendToNode(ctx context.Context, connection *grpc.ClientConn, requests []*on
 			receivedCount++
 		}
 	}
-	return responses
+	return responses, true
 }

@@ -69,15 +69,17 @@ func repeatUntilFinal(t *testing.T, n devtest.HTTPClient, method, path, body str
 }
 
 // requireExchange fails the test if exchange fails, with one exception. A node closes the connection of a
-// client that needs more than nodeTimeout, as on a stalled host, and that client connects again.
+// client that needs more than nodeTimeout, so exchange is repeated if the host has also stalled during it.
 func requireExchange(t *testing.T, nodeTimeout time.Duration, exchange func() error) {
 	t.Helper()
+	host := devtest.NewHostClock(t)
 	devtest.WaitUntil(t, "a complete exchange", func() bool {
+		var err error
 		startTime := time.Now()
-		err := exchange()
+		stallTime := host.MeasureStalls(func() { err = exchange() })
 		isClosed := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-		if elapsed := time.Since(startTime); isClosed && elapsed >= nodeTimeout {
-			t.Logf("the node closed the connection after %v: %v", elapsed, err)
+		if elapsed := time.Since(startTime); isClosed && elapsed >= nodeTimeout && stallTime > 0 {
+			t.Logf("the node closed the connection after %v, with stalls of %v: %v", elapsed, stallTime, err)
 			return false
 		}
 		require.NoError(t, err)

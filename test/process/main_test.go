@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/chaos"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
@@ -37,6 +38,7 @@ func TestMain(m *testing.M) { devtest.RunMain(m) }
 type testCluster struct {
 	*clustertest.Cluster
 	network *chaos.Network
+	host    clock.Host
 	t       *testing.T
 }
 
@@ -46,7 +48,7 @@ func startCluster(t *testing.T, shardCount int, serverArguments ...string) *test
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	options := devcluster.Options{NodeCount: nodeCount, ShardCount: shardCount, ServerArguments: serverArguments, GetNodeArguments: network.StartProxy}
-	return &testCluster{clustertest.Start(t, options), network, t}
+	return &testCluster{clustertest.Start(t, options), network, devtest.NewHostClock(t), t}
 }
 
 func (c *testCluster) applyToNodes(action func(nodeID uint32) error, nodeIDs ...uint32) {
@@ -85,12 +87,14 @@ func waitForOutput(t *testing.T, c *clustertest.Cluster, pattern string, argumen
 	})
 }
 
-// readFromNode returns the node's first responses to reads. It repeats them only after a failed connection.
+// readFromNode returns the node's first responses to reads. It repeats them only if no response
+// arrived, and either the stream could not be opened or the host has stalled.
 func (c *testCluster) readFromNode(nodeID uint32, reads ...*onelogv1.Request) (responses []*onelogv1.Response) {
 	c.t.Helper()
 	devtest.WaitUntil(c.t, fmt.Sprint("responses of node ", nodeID), func() bool {
-		responses = c.sendToNode(nodeID, devtest.GetTimeout(c.t), reads...)
-		return slices.ContainsFunc(responses, func(response *onelogv1.Response) bool {
+		var isOpened bool
+		stallTime := c.host.MeasureStalls(func() { responses, isOpened = c.sendToNode(nodeID, devtest.GetTimeout(c.t), reads...) })
+		return (isOpened && stallTime == 0) || slices.ContainsFunc(responses, func(response *onelogv1.Response) bool {
 			return response.Outcome != request.Unknown || response.Error != nil
 		})
 	})
@@ -107,7 +111,7 @@ func (c *testCluster) waitForStaleValue(nodeID uint32, key, expected string) {
 }
 
 // sendToNode makes one attempt on one node, which does not forward the requests.
-func (c *testCluster) sendToNode(nodeID uint32, timeout time.Duration, requests ...*onelogv1.Request) []*onelogv1.Response {
+func (c *testCluster) sendToNode(nodeID uint32, timeout time.Duration, requests ...*onelogv1.Request) (responses []*onelogv1.Response, isOpened bool) {
 	c.t.Helper()
 	connection, err := c.GetDialer().Dial(c.GetNodes()[nodeID-1].ClientAddress)
 	require.NoError(c.t, err)

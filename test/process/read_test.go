@@ -84,14 +84,16 @@ func TestTwoOfFiveReplicas_AnswerNeitherWritesNorLinearizableReads(t *testing.T)
 			for range 3 {
 				for _, nodeID := range minorityIDs {
 					write := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: []byte("other"), Value: []byte("minority")}}}
-					for _, response := range c.sendToNode(nodeID, 500*time.Millisecond, append(newReads(linearizable, follower), write)...) {
+					responses, _ := c.sendToNode(nodeID, 500*time.Millisecond, append(newReads(linearizable, follower), write)...)
+					for _, response := range responses {
 						require.Contains(t, []onelogv1.Outcome{request.NotApplied, request.Unknown}, response.Outcome, "node %d: %v", nodeID, response)
 					}
 				}
 			}
 			for _, nodeID := range minorityIDs {
 				devtest.WaitUntil(c.t, "a definite refusal", func() bool {
-					return c.sendToNode(nodeID, time.Second, newGet(testedKey, linearizable))[0].Outcome == request.NotApplied
+					responses, _ := c.sendToNode(nodeID, time.Second, newGet(testedKey, linearizable))
+					return responses[0].Outcome == request.NotApplied
 				})
 			}
 			c.network.BlockLinks(nil)

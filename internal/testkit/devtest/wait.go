@@ -3,6 +3,8 @@ package devtest
 import (
 	"context"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -39,6 +41,15 @@ func NewContext(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), GetTimeout(t))
 	t.Cleanup(cancel)
 	return ctx
+}
+
+// NewHostClock returns a clock that excludes stalls of this process and of the disk that holds the test's directories.
+func NewHostClock(t testing.TB) clock.Host {
+	t.Helper()
+	file, err := os.Create(filepath.Join(t.TempDir(), "sync-probe"))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	return clock.NewHost(file)
 }
 
 // WaitReady fails the test unless the cluster becomes ready within GetTimeout.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/testkit/history"
 )
 
@@ -21,7 +22,7 @@ func TestWaitUntil_RecordsAViolationAfterItsTimeoutExcludingHostStalls(t *testin
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				startTime, pendingStall := time.Now(), test.stallTime
-				o := &observer{results: &resultSet{checks: map[string]history.CheckResult{}}, host: hostClock{syncDisk: func() {
+				o := &observer{results: &resultSet{checks: map[string]history.CheckResult{}}, host: clock.Host{SyncDisk: func() {
 					time.Sleep(test.syncTime + pendingStall)
 					pendingStall = 0
 				}}}
