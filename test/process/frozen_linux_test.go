@@ -64,7 +64,10 @@ func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
 	require.NoError(t, c.Restart(node.ID))
 	c.WaitHealthy()
 	load := c.StartLoad()
-	isWorkerBlocked := func() bool { return strings.Contains(node.ReadLogTail(1<<20), "a worker is blocked") }
+	isWorkerBlocked := func() bool {
+		logTail := node.ReadLogTail(1 << 20)
+		return strings.LastIndex(logTail, "a worker is blocked") > strings.LastIndex(logTail, "the blocked worker runs again")
+	}
 	// The freeze blocks a worker unless it first blocks a thread of the log. Clients must proceed in both cases.
 	devtest.WaitUntil(t, "a freeze that blocks a worker", func() bool {
 		c.waitForStatus(node.ID, func(status *nodev1.NodeStatus) bool {
@@ -81,9 +84,11 @@ func TestExternalFrozenFileSystem_FailsNoClientAndLosesNoWrite(t *testing.T) {
 			status, _ := c.GetNodeStatus(t.Context(), node.ID)
 			return strings.Contains(status.GetProblem(), "a log sync has not finished")
 		})
+		wasWorkerBlocked := isWorkerBlocked()
+		load.WaitForProgress()
 		advanceScript()
 		c.WaitHealthy()
-		return isWorkerBlocked()
+		return wasWorkerBlocked
 	})
 	load.Stop()
 }
