@@ -9,14 +9,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/format"
@@ -32,6 +33,20 @@ const releasedCommit = "9f1453e"
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
 const maxBenchInFlight = 12
 
+// maxLatency is the longest that a request may wait, not counting stalls of the host.
+const maxLatency = 30 * time.Second
+
+// benchResult covers one or more runs of bench.
+type benchResult struct {
+	// refusedCount counts the requests that were refused as overload.
+	refusedCount uint64
+	stallTime    time.Duration
+}
+
+func (r benchResult) addResult(other benchResult) benchResult {
+	return benchResult{r.refusedCount + other.refusedCount, r.stallTime + other.stallTime}
+}
+
 func buildReleasedBinary(t *testing.T) string {
 	directory := t.TempDir()
 	build := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c",
@@ -41,40 +56,45 @@ func buildReleasedBinary(t *testing.T) string {
 	return filepath.Join(directory, "onelog")
 }
 
-// startBench repeats the binary's bench until stop, which returns the number of requests that were
-// refused as overload. Two series of different durations overlap, so the load has no gap.
-func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func() (refusedCount uint64)) {
+// startBench repeats the binary's bench until stop. Two series of different
+// durations overlap, so the load has no gap.
+func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func() benchResult) {
 	var group errgroup.Group
 	var isStopped atomic.Bool
 	var runCount atomic.Int64
-	var refusedCount atomic.Uint64
-	for _, duration := range []string{"3s", "5s"} {
+	var totals [2]benchResult
+	host := devtest.NewHostClock(t)
+	for index, duration := range []string{"3s", "5s"} {
 		group.Go(func() error {
 			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
 				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
 					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration,
 					"--max-in-flight", fmt.Sprint(maxBenchInFlight), "--timeout", devtest.GetTimeout(t).String())
-				count, err := checkBenchRun(bench)
+				result, err := checkBenchRun(host, bench)
 				if err != nil {
 					return err
 				}
-				refusedCount.Add(count)
+				totals[index] = totals[index].addResult(result)
 			}
 			return nil
 		})
 	}
-	return func() uint64 {
+	return func() benchResult {
 		isStopped.Store(true)
 		require.NoError(t, group.Wait())
-		return refusedCount.Load()
+		return totals[0].addResult(totals[1])
 	}
 }
 
-// hasDiskStalled reports whether a node has logged a stall of the disk, which all nodes share.
+// hasDiskStalled reports whether a majority of the nodes have logged a stall of the disk, which all nodes share.
 func hasDiskStalled(c *clustertest.Cluster) bool {
-	return slices.ContainsFunc(c.GetNodes(), func(node devcluster.Node) bool {
-		return strings.Contains(node.ReadLogTail(1<<20), "the log is stalled")
-	})
+	stalledCount := 0
+	for _, node := range c.GetNodes() {
+		if strings.Contains(node.ReadLogTail(1<<20), "the log is stalled") {
+			stalledCount++
+		}
+	}
+	return stalledCount > len(c.GetNodes())/2
 }
 
 func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
@@ -95,7 +115,7 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 		return c.WaitHealthy()
 	}
 	writeContent(t, connectClient(t, c))
-	stopBench, load := startBench(t, released, c), c.StartLoad()
+	stopBench, load := startBench(t, released, c), c.StartLoadWithTimeout(maxLatency)
 	for _, step := range []struct {
 		nodeID uint32
 		binary string
@@ -124,11 +144,11 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	restartNode(5, current)
 	c.WaitUntil("the format version has risen", func(status *cluster.Status) bool { return status.FormatVersion == format.CurrentVersion })
 	// Nodes of release 1.0.0 report a stalled disk as overload. This test stalls none, but its host may.
-	if refusedCount := stopBench(); !hasDiskStalled(c) {
-		require.Zero(t, refusedCount)
+	if result := stopBench(); result.stallTime == 0 && !hasDiskStalled(c) {
+		require.Zero(t, result.refusedCount)
 	}
 	stopBench = startBench(t, released, c) // Each series runs once more, wholly in version 2.
-	require.Zero(t, stopBench())
+	require.Zero(t, stopBench().refusedCount)
 	load.Stop()
 	requireContent(t, connectClient(t, c))
 
@@ -167,20 +187,32 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	c.RequireSuccess("verify")
 }
 
-// checkBenchRun fails for any failed request but a refusal for overload, which it counts.
-func checkBenchRun(bench *exec.Cmd) (refusedCount uint64, err error) {
+// checkBenchRun fails for any failed request but a refusal for overload, which it counts,
+// and for any request that exceeded maxLatency.
+func checkBenchRun(host clock.Host, bench *exec.Cmd) (result benchResult, err error) {
 	var diagnostics strings.Builder
 	bench.Stderr = &diagnostics
-	output, err := bench.Output()
+	var output []byte
+	result.stallTime = host.MeasureStalls(func() { output, err = bench.Output() })
+	type latency struct {
+		MaxMilliseconds float64 `json:"max"`
+	}
 	var report struct {
 		ErrorCount   *uint64 `json:"error_count"`
 		DroppedCount uint64  `json:"dropped_count"`
 		RefusedCount uint64  `json:"refused_count"`
+		WriteLatency latency `json:"write_latency_ms"`
+		ReadLatency  latency `json:"read_latency_ms"`
 	}
 	// The exit status covers wrong answers, and error_count the failed requests. It includes those
 	// that bench never sent because its own process stalled, or because of maxBenchInFlight.
 	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > report.DroppedCount+report.RefusedCount {
-		return 0, errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
+		return result, errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
 	}
-	return report.RefusedCount, nil
+	longest := time.Duration(max(report.WriteLatency.MaxMilliseconds, report.ReadLatency.MaxMilliseconds)) * time.Millisecond
+	if longest > maxLatency+result.stallTime {
+		return result, fmt.Errorf("a request waited for %v with stalls of %v, expected at most %v without them:\n%s", longest, result.stallTime, maxLatency, output)
+	}
+	result.refusedCount = report.RefusedCount
+	return result, nil
 }

@@ -25,9 +25,11 @@ const (
 type Load struct {
 	cluster *Cluster
 	client  *client.Client
-	group   errgroup.Group
-	stopped atomic.Bool
-	counts  [counterCount]atomic.Int64
+	// startWrite derives the context of one write.
+	startWrite func(context.Context) (context.Context, context.CancelFunc)
+	group      errgroup.Group
+	stopped    atomic.Bool
+	counts     [counterCount]atomic.Int64
 }
 
 // NewClient returns a client that is closed with the test.
@@ -44,7 +46,21 @@ func getCounterKey(index int) string { return fmt.Sprint("counter/", index) }
 // StartLoad returns once every counter has been incremented.
 func (c *Cluster) StartLoad() *Load {
 	c.t.Helper()
-	load := &Load{cluster: c, client: c.NewClient()}
+	return c.startLoad(context.WithCancel)
+}
+
+// StartLoadWithTimeout is like StartLoad, but a write fails after timeout, not counting stalls of the host.
+func (c *Cluster) StartLoadWithTimeout(timeout time.Duration) *Load {
+	c.t.Helper()
+	host := devtest.NewHostClock(c.t)
+	return c.startLoad(func(ctx context.Context) (context.Context, context.CancelFunc) {
+		return host.StartTimeout(ctx, timeout)
+	})
+}
+
+func (c *Cluster) startLoad(startWrite func(context.Context) (context.Context, context.CancelFunc)) *Load {
+	c.t.Helper()
+	load := &Load{cluster: c, client: c.NewClient(), startWrite: startWrite}
 	ctx := devtest.NewContext(c.t)
 	for writer := range writerCount {
 		load.group.Go(func() error {
@@ -59,9 +75,12 @@ func (c *Cluster) StartLoad() *Load {
 
 func (l *Load) runWriter(ctx context.Context, writer int) error {
 	for index := writer; !l.stopped.Load(); index = (index + writerCount) % counterCount {
-		record, err := l.client.Increment(ctx, getCounterKey(index), 1)
+		startTime := time.Now()
+		writeContext, cancel := l.startWrite(ctx)
+		record, err := l.client.Increment(writeContext, getCounterKey(index), 1)
+		cancel()
 		if err != nil {
-			return fmt.Errorf("increment counter %d: %w", index, err)
+			return fmt.Errorf("increment counter %d: failed after %v: %w", index, time.Since(startTime), err)
 		}
 		if expected := l.counts[index].Add(1); record.Counter != expected {
 			return fmt.Errorf("counter %d is %d, expected %d", index, record.Counter, expected)
