@@ -116,12 +116,12 @@ func (g *Group) addGuest(replicaID uint64, link Link) {
 	}
 }
 
-// GetLeaderNodeID returns 0 while the leader is unknown.
+// GetLeaderNodeID returns 0 while the leader is unknown or disconnected. An inactive replica does not forget a lost one.
 func (g *Group) GetLeaderNodeID() uint32 {
 	if g.leader != nil {
 		return g.nodeID
 	}
-	if link := g.findLink(g.leaderID); link != nil {
+	if link := g.findLink(g.leaderID); link != nil && !g.hasLostLeader() {
 		return link.GetNodeID()
 	}
 	return 0

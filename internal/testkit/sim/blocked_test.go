@@ -92,3 +92,22 @@ func TestBlockedClientLoop_LosesTheLeadershipsOfItsNode(t *testing.T) {
 		s.waitUntilBalanced()
 	})
 }
+
+// A replica is inactive after a pause, and stays so without a majority.
+func TestPausedNode_ReportsNoLeaderThatFailedDuringThePause(t *testing.T) {
+	options := newOptions()
+	options.workerCount = 1
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		paused := followers[0]
+		paused.blockWorker(2500 * time.Millisecond)
+		s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(paused)...)
+		s.waitUntil(rejoinLimit, "no known leader on "+paused.host, func() error {
+			for _, replica := range paused.requireStatus().Replicas {
+				if replica.LeaderNodeId != 0 {
+					return fmt.Errorf("shard %d names node %d", replica.ShardId, replica.LeaderNodeId)
+				}
+			}
+			return nil
+		})
+	})
+}
