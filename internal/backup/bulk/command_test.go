@@ -46,9 +46,9 @@ func requireEqualLines(t *testing.T, expected, actual []string) {
 	}
 }
 
-// requireEqualExports lets an idempotency record expire later, because retention time may fall behind
-// deadline time by the rounding of either. It must never expire earlier.
-func requireEqualExports(t *testing.T, expected, actual string) {
+// requireEqualExports lets an idempotency record expire later, by at most the time since startTime,
+// because retention time may stand still across a leader change. It must never expire earlier.
+func requireEqualExports(t *testing.T, expected, actual string, startTime time.Time) {
 	t.Helper()
 	pattern := regexp.MustCompile(`^(\{"key":"[a-z]+","idempotency_key.*"expires_at":")([^"]+)`)
 	expectedLines, actualLines := sortRecordLines(expected), sortRecordLines(actual)
@@ -62,7 +62,7 @@ func requireEqualExports(t *testing.T, expected, actual string) {
 	}
 	for index := range expectedLines {
 		earliest := removeExpiry(&expectedLines[index])
-		require.WithinRange(t, removeExpiry(&actualLines[index]), earliest, earliest.Add(clock.MaxDeviationMs*time.Millisecond))
+		require.WithinRange(t, removeExpiry(&actualLines[index]), earliest, earliest.Add(time.Since(startTime)))
 	}
 	requireEqualLines(t, expectedLines, actualLines)
 }
@@ -73,6 +73,7 @@ func newPipedCommand(t *testing.T, target *clustertest.Cluster, arguments ...str
 }
 
 func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(t *testing.T) {
+	startTime := time.Now()
 	source, target := startCluster(t, devcluster.Options{ShardCount: 8}), startCluster(t, devcluster.Options{ShardCount: 3})
 	ctx, sourceClient, targetClient := devtest.NewContext(t), source.NewClient(), target.NewClient()
 	largeValue := bytes.Repeat([]byte{1}, request.MaxValueSize)
@@ -108,7 +109,7 @@ func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(
 		command.Stdin = bytes.NewReader(content)
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		requireEqualExports(t, string(content), target.RequireSuccess("export", "-"))
+		requireEqualExports(t, string(content), target.RequireSuccess("export", "-"), startTime)
 	}
 
 	require.Equal(t, firstResults, runPayments(targetClient))
