@@ -4,8 +4,8 @@
 readonly tool_directory="$PWD/bin/tools"
 readonly simulation_package=internal/testkit/sim
 readonly test_timeout=40m
-# A package runs at most four clusters at once (devtest.RunMain), so each cluster gets two cores.
-readonly package_parallelism=$((($(nproc) + 7) / 8))
+# A package runs at most four clusters at once (devtest.RunMain), so there is at most about one cluster per core.
+readonly package_parallelism=$((($(nproc) + 3) / 4))
 
 failed_checks=()
 

@@ -1,5 +1,7 @@
 # Tests that failed without a defect
 
+This first attempt fixed the tests one by one, and CI refused the next submission too. [deterministic-gate.md](deterministic-gate.md) has what replaced it.
+
 CI failed twice on tests that passed on a quiet machine. It runs eight packages at once on 32 cores, and many of their tests start clusters of real processes.
 The test binaries were therefore run repeatedly in random order, with the invariants and under the race detector, 4 to 8 at once on each 8 cores and with `-test.parallel 32`.
 That gave load averages of 20 to 80.
