@@ -45,7 +45,7 @@ Stalls found faults that a fixed timeout and a retrying test had hidden together
 | Nodes that forward large requests to each other deadlock on their memory pools | Once, as soon as the 5 s limit on forwarding was gone | Product |
 | The forwarding router of `bench` forgot its only node after a refusal | 4 of 8 stalled runs | Product |
 | A node that was paused while its peers died named a dead leader for good, so `onelog_leaderless_shards` was too low | 1 of 9 frozen runs; 0 of 1,600 plain runs of that test | Product |
-| An imported idempotency record expired 11 s later than the original | 1 of 9 runs with stalled disks | Test. Retention time stands still without a leader, so the bound is now the elapsed time |
+| An imported idempotency record expired 11 s later than the original | 1 of 9 runs with stalled disks | Test. Retention time stands still without a leader, so the bound now includes the measured stalls |
 | A leader probe is a sampled read without an engine read | 1 of 4 runs with stalled disks | Test. The exact count is checked in simulated time |
 | A node that had forwarded a request to itself kept that stream open | 2 of 2 stalled runs | Test |
 | A session write ended as unknown during `accept-clock` | 1 of 2 stalled runs | Test. That outcome is documented |
@@ -68,3 +68,9 @@ with the detector too. Three such runs reported no race.
 Retrying fixtures can hide what a test is for. An independent review of all test edits found five weakenings and three minor ones. It proved the first with a server that answered every second `DELETE`, scan and
 compare-and-set with 503, which passed all tests. The others were an upgrade test that no longer bounded an outage, too wide a waiver of its refusals, a progress check made too early, and two tests that could
 repeat until they passed. All eight were corrected.
+
+A second review of those corrections found that one of them let a stream end without a response, and that the new bound of the imported record was looser in a long run. Both were corrected as it proposed. It left these:
+
+- In the upgrade test, a measured stall of the host excuses refusals for overload while nodes of release 1.0.0 run, even if no node has logged one.
+- A divided append can leave up to half of a small log segment empty, and an eighth of one of the default size.
+- The peers' sync time raises the threshold for slow table reads at all times, not only during a stall.

@@ -94,9 +94,11 @@ func (c *testCluster) readFromNode(nodeID uint32, reads ...*onelogv1.Request) (r
 	devtest.WaitUntil(c.t, fmt.Sprint("responses of node ", nodeID), func() bool {
 		var isOpened bool
 		stallTime := c.host.MeasureStalls(func() { responses, isOpened = c.sendToNode(nodeID, devtest.GetTimeout(c.t), reads...) })
-		return (isOpened && stallTime == 0) || slices.ContainsFunc(responses, func(response *onelogv1.Response) bool {
+		hasResponse := slices.ContainsFunc(responses, func(response *onelogv1.Response) bool {
 			return response.Outcome != request.Unknown || response.Error != nil
 		})
+		require.True(c.t, hasResponse || !isOpened || stallTime > 0, "node %d ended an open stream without a response", nodeID)
+		return hasResponse
 	})
 	return responses
 }

@@ -46,9 +46,8 @@ func requireEqualLines(t *testing.T, expected, actual []string) {
 	}
 }
 
-// requireEqualExports lets an idempotency record expire later, by at most the time since startTime,
-// because retention time may stand still across a leader change. It must never expire earlier.
-func requireEqualExports(t *testing.T, expected, actual string, startTime time.Time) {
+// requireEqualExports lets an idempotency record expire up to maxDelay later. It must never expire earlier.
+func requireEqualExports(t *testing.T, expected, actual string, maxDelay time.Duration) {
 	t.Helper()
 	pattern := regexp.MustCompile(`^(\{"key":"[a-z]+","idempotency_key.*"expires_at":")([^"]+)`)
 	expectedLines, actualLines := sortRecordLines(expected), sortRecordLines(actual)
@@ -62,7 +61,7 @@ func requireEqualExports(t *testing.T, expected, actual string, startTime time.T
 	}
 	for index := range expectedLines {
 		earliest := removeExpiry(&expectedLines[index])
-		require.WithinRange(t, removeExpiry(&actualLines[index]), earliest, earliest.Add(time.Since(startTime)))
+		require.WithinRange(t, removeExpiry(&actualLines[index]), earliest, earliest.Add(maxDelay))
 	}
 	requireEqualLines(t, expectedLines, actualLines)
 }
@@ -104,12 +103,19 @@ func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(
 	require.NoError(t, err)
 	require.Equal(t, bulk.ExportSummary{RecordCount: 9, IdempotencyCount: 2, SizeBytes: uint64(len(content))}, summary)
 	target.RequireFailure("already exists", "export", path)
-	for range 2 {
-		command := newPipedCommand(t, target, "import", "-")
-		command.Stdin = bytes.NewReader(content)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		requireEqualExports(t, string(content), target.RequireSuccess("export", "-"), startTime)
+	var exports []string
+	stallTime := devtest.NewHostClock(t).MeasureStalls(func() {
+		for range 2 {
+			command := newPipedCommand(t, target, "import", "-")
+			command.Stdin = bytes.NewReader(content)
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+			exports = append(exports, target.RequireSuccess("export", "-"))
+		}
+	})
+	for _, exported := range exports {
+		// Retention time falls behind by rounding, and stands still while a stall leaves the shard without a leader.
+		requireEqualExports(t, string(content), exported, min(time.Since(startTime), clock.MaxDeviationMs*time.Millisecond+stallTime))
 	}
 
 	require.Equal(t, firstResults, runPayments(targetClient))
