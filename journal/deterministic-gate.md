@@ -61,7 +61,7 @@ For the upgrade test, a limit on requests in flight was expected to keep release
 A package now runs at most four clusters at once, where it ran one per core. A semaphore across processes would be a tighter bound, but a test that starts two clusters could deadlock on it.
 
 The race pass used to start servers without the race detector, so it repeated the real-process tests for little gain. It now covers the code in the test's process, and `.ci/soak` builds the servers
-with the detector too. Three such runs reported no race.
+with the detector too. Five such runs reported no race.
 
 ## Review
 
@@ -74,3 +74,17 @@ A second review of those corrections found that one of them let a stream end wit
 - In the upgrade test, a measured stall of the host excuses refusals for overload while nodes of release 1.0.0 run, even if no node has logged one.
 - A divided append can leave up to half of a small log segment empty, and an eighth of one of the default size.
 - The peers' sync time raises the threshold for slow table reads at all times, not only during a stall.
+
+## Result
+
+| Runs | Commit | Failures |
+|---|---|---|
+| 117 directed simulations with 200 values of `REPLAY_SEED` each, and 2,000 fresh seeds of the random faults | `5d4130e` | 0 of 25,400 |
+| The 12 real-process packages in random order: 10 runs with freezes, 10 with stalled disks, and 6 plain | `79a2e95` | 0 |
+| All other packages with freezes, twice; `test/limits`, 6 times | `79a2e95` | 0 |
+| `go test ./...` on 2 cores | `e5cef2c` | 0 |
+
+The first complete run of the new gate failed for a reason that no run of a single package had shown: the upgrade test passed the time until its deadline to `bench`, which accepts at most 30 minutes, and only the gate allows 40.
+After that fix, the test passed 24 runs, six at a time.
+
+The gate is not wholly a function of the commit. Real-process tests have real schedules, and [a few simulations do not replay](simulation-seeds.md#what-does-not-replay) with Pebble's assertions.

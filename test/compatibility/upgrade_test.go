@@ -33,6 +33,9 @@ const releasedCommit = "9f1453e"
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
 const maxBenchInFlight = 12
 
+// maxBenchTimeout is the highest --timeout that bench accepts.
+const maxBenchTimeout = 30 * time.Minute
+
 // maxLatency is the longest that a request may wait, not counting stalls of the host.
 const maxLatency = 30 * time.Second
 
@@ -69,7 +72,7 @@ func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func(
 			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
 				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
 					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration,
-					"--max-in-flight", fmt.Sprint(maxBenchInFlight), "--timeout", devtest.GetTimeout(t).String())
+					"--max-in-flight", fmt.Sprint(maxBenchInFlight), "--timeout", min(devtest.GetTimeout(t), maxBenchTimeout).String())
 				result, err := checkBenchRun(host, bench)
 				if err != nil {
 					return err
