@@ -25,6 +25,7 @@ func Create(ctx context.Context, client *cluster.Client, directory Directory, on
 	topology := client.GetTopology()
 	manifest := &Manifest{
 		ClusterName:  topology.ClusterName,
+		ClusterID:    topology.ClusterId,
 		ReplicaCount: int(topology.ReplicaCount),
 		StartTime:    time.Now().UTC(),
 		Shards:       make([]ShardFile, len(topology.Shards)-1),

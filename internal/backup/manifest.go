@@ -36,7 +36,9 @@ func (d Directory) getShardPath(shardID uint32) string {
 
 // Manifest describes a backup. It is stored as JSON in a disk.WriteFile envelope.
 type Manifest struct {
-	ClusterName  string `json:"cluster_name"`
+	ClusterName string `json:"cluster_name"`
+	// ClusterID is 0 in the backups of earlier releases.
+	ClusterID    uint64 `json:"cluster_id,string,omitempty"`
 	ReplicaCount int    `json:"replica_count"`
 	// Every write that was acknowledged before StartTime is in the backup, and
 	// none that was sent after EndTime.
