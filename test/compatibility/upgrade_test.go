@@ -150,20 +150,20 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	if result := stopBench(); result.stallTime == 0 && !hasDiskStalled(c) {
 		require.Zero(t, result.refusedCount)
 	}
-	stopBench = startBench(t, released, c) // Each series runs once more, wholly in version 2.
+	stopBench = startBench(t, released, c) // Each series runs once more, wholly in the current version.
 	require.Zero(t, stopBench().refusedCount)
 	load.Stop()
 	requireContent(t, connectClient(t, c))
 
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
-	require.Contains(t, c.RequireSuccess("backup", backupDirectory), "format version 2")
+	require.Contains(t, c.RequireSuccess("backup", backupDirectory), fmt.Sprint("format version ", format.CurrentVersion))
 	selectBinary(released)
 	c.RequireFailure("unsupported format version", "backup", "--check", backupDirectory)
 
 	// The first release leaves a marked directory unchanged.
 	require.NoError(t, c.Terminate(5))
 	before := readDirectory(t, c.GetDataDirectory(5))
-	c.RequireFailure("topology: version 2, expected 1: unsupported format version", c.GetNodes()[4].Command[1:]...)
+	c.RequireFailure(fmt.Sprintf("topology: version %d, expected 1: unsupported format version", format.CurrentVersion), c.GetNodes()[4].Command[1:]...)
 	require.Equal(t, before, readDirectory(t, c.GetDataDirectory(5)))
 
 	// It cannot rejoin with a directory from before the upgrade.
