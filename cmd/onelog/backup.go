@@ -65,5 +65,14 @@ func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Dire
 		return nil, err
 	}
 	defer admin.Close()
+	tolerateOutputErrors(command)
+	if err := disk.MakeDirectory(directory.FS, directory.Path); err != nil {
+		return nil, err
+	}
+	lock, err := disk.AcquireTemporaryLock(directory.FS.PathJoin(directory.Path, backup.LockName))
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
 	return backup.Create(command.Context(), admin, directory, newShardProgress(command, "copied"))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/server/security"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 const (
@@ -101,14 +102,20 @@ func (o *certificateOptions) getPaths(name string) (certificatePath, keyPath str
 }
 
 func (o *certificateOptions) writeKeyPair(command *cobra.Command, name string, pair security.KeyPair) error {
+	tolerateOutputErrors(command)
+	if err := os.MkdirAll(o.directory, 0o700); err != nil {
+		return err
+	}
 	certificatePath, keyPath := o.getPaths(name)
+	lock, err := disk.AcquireTemporaryLock(keyPath + disk.LockSuffix)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	for _, path := range []string{certificatePath, keyPath} {
 		if _, err := os.Lstat(path); err == nil && !o.replaces {
 			return fmt.Errorf("%s exists; --renew replaces a certificate, and a new CA needs another --dir", path)
 		}
-	}
-	if err := os.MkdirAll(o.directory, 0o700); err != nil {
-		return err
 	}
 	if err := replacePEMFile(keyPath, pair.Key, 0o600); err != nil {
 		return err
@@ -120,7 +127,7 @@ func (o *certificateOptions) writeKeyPair(command *cobra.Command, name string, p
 	if o.isJSON {
 		return printJSON(command.OutOrStdout(), map[string]string{"certificate": certificatePath, "key": keyPath, "expires_at": expiresAt})
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "wrote %s and %s, valid until %s\n", certificatePath, keyPath, expiresAt)
+	_, err = fmt.Fprintf(command.OutOrStdout(), "wrote %s and %s, valid until %s\n", certificatePath, keyPath, expiresAt)
 	return err
 }
 

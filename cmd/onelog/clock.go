@@ -18,6 +18,7 @@ is running and all their wall clocks agree.`,
 	}
 	flags := addAdminFlags(command, changeTimeout)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		tolerateOutputErrors(command)
 		admin, err := connectAdmin(command, flags)
 		if err != nil {
 			return err

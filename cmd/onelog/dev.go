@@ -78,6 +78,7 @@ func runDev(command *cobra.Command, options devcluster.Options, timeout time.Dur
 	}
 	options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 
+	tolerateOutputErrors(command)
 	ctx := command.Context()
 	fmt.Fprintf(command.ErrOrStderr(), "Starting the cluster in %s\n", options.DataDirectory)
 	startCtx, cancel := context.WithTimeout(ctx, timeout)
@@ -100,12 +101,12 @@ func findStableExecutable(dataDirectory string) (string, error) {
 		return executable, err
 	}
 	program, err := os.ReadFile(executable)
-	if err := errors.Join(err, os.MkdirAll(dataDirectory, 0o755)); err != nil {
+	if err := errors.Join(err, os.MkdirAll(dataDirectory, 0o700)); err != nil {
 		return "", err
 	}
 	// A running node may still use the old copy, which only a rename can replace.
 	copyPath := filepath.Join(dataDirectory, "onelog")
-	if err := os.WriteFile(copyPath+".tmp", program, 0o755); err != nil {
+	if err := os.WriteFile(copyPath+".tmp", program, 0o700); err != nil {
 		return "", err
 	}
 	return copyPath, os.Rename(copyPath+".tmp", copyPath)

@@ -39,30 +39,39 @@ A running cluster is not exported at one instant: stop writers for a consistent 
 			summary, err = bulk.Export(command.Context(), admin, output, func(doneCount, _ int) { progress.SetCount(int64(doneCount)) })
 			return err
 		}
-		summaryOutput := command.OutOrStdout()
 		if arguments[0] == standardStream {
-			summaryOutput, err = command.ErrOrStderr(), writeRecords(command.OutOrStdout())
+			err = writeRecords(command.OutOrStdout())
+			command.SetOut(command.ErrOrStderr())
+			tolerateOutputErrors(command)
 		} else {
+			tolerateOutputErrors(command)
 			err = createCompleteFile(arguments[0], writeRecords)
 		}
 		if err != nil {
 			return fmt.Errorf("export %s: %w", arguments[0], err)
 		}
 		if flags.json {
-			return printJSON(summaryOutput, summary)
+			return printJSON(command.OutOrStdout(), summary)
 		}
-		_, err = fmt.Fprintf(summaryOutput, "Exported %d records, of which %d are idempotency records, in %s.\n",
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Exported %d records, of which %d are idempotency records, in %s.\n",
 			summary.RecordCount, summary.IdempotencyCount, humanize.IBytes(summary.SizeBytes))
 		return err
 	}
 	return command
 }
 
-// createCompleteFile gives the file its name only once it is complete and durable,
-// because a truncated export would be a valid input of import.
+// createCompleteFile gives the file its name only once it is complete and durable.
+// The lock keeps a concurrent call from replacing the result.
 func createCompleteFile(path string, write func(io.Writer) error) error {
+	lock, lockErr := disk.AcquireTemporaryLock(path + disk.LockSuffix)
+	if lockErr == nil {
+		defer lock.Close()
+	}
+	// This error takes precedence: the directory of a device such as /dev/stdout is not writable.
 	if info, err := os.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > 0) {
 		return fmt.Errorf("%w; name a new file, or %q for standard output", os.ErrExist, standardStream)
+	} else if lockErr != nil {
+		return lockErr
 	}
 	directory := filepath.Dir(path)
 	file, err := os.CreateTemp(directory, filepath.Base(path)+".partial-")

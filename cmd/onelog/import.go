@@ -63,6 +63,8 @@ func (c *importCommand) runImport() error {
 	verb, consume := "Imported", c.writeRecords
 	if c.check {
 		verb, consume = "Validated", c.validateRecords
+	} else {
+		tolerateOutputErrors(c.Command)
 	}
 	startTime := time.Now()
 	summary, err := consume(file, size)

@@ -30,6 +30,7 @@ An interrupted init can be repeated with the same arguments.`,
 	set.IntVar(&options.Scatter, "scatter", 1, "independent groupings of the nodes; more give a node more peers")
 	set.BoolVar(&options.RandomPlacement, "random-placement", false, "regroup the nodes for every few shards: the widest scatter")
 	command.RunE = func(command *cobra.Command, addresses []string) (err error) {
+		tolerateOutputErrors(command)
 		if options.Addresses, options.Dial, err = getNewNodes(command, flags, addresses); err != nil {
 			return err
 		}

@@ -21,6 +21,8 @@ var rootCommand = &cobra.Command{
 }
 
 func main() {
+	// Files hold records or keys. The mask also covers those that Pebble and child processes create.
+	syscall.Umask(0o077)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// After the first signal, a second one terminates the process at once.
 	context.AfterFunc(ctx, stop)

@@ -103,6 +103,7 @@ func drainNodes(command *cobra.Command, flags *clientFlags, arguments []string, 
 // changeFleet calls start, optionally waits for the moves, calls finish unless
 // it is nil, and lists the nodes.
 func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, finish adminCall) error {
+	tolerateOutputErrors(command)
 	ctx := command.Context()
 	admin, err := connectAdmin(command, flags)
 	if err != nil {

@@ -85,6 +85,9 @@ func (d *dataCommand) executeRequest(message *onelogv1.Request) (*onelogv1.Respo
 	if err := d.addRequestFlags(message); err != nil {
 		return nil, err
 	}
+	if !request.IsRead(message) {
+		tolerateOutputErrors(d.Command)
+	}
 	ctx, cancel := context.WithTimeout(d.Context(), d.timeout)
 	defer cancel()
 	if d.client == nil {

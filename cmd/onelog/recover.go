@@ -49,6 +49,7 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 			return err
 		}
 		if *acceptsLoss {
+			tolerateOutputErrors(command)
 			if err := executeRecovery(command, admin, recovery); err != nil {
 				return err
 			}

@@ -41,6 +41,7 @@ Without --accept-data-loss, the command only lists the waiting replicas.`,
 		survey := admin.TakeSurvey(command.Context())
 		waiting := survey.ListWaitingReplicas(shardIDs)
 		if *acceptsLoss {
+			tolerateOutputErrors(command)
 			if err := admin.TrustDisks(command.Context(), survey, waiting); err != nil {
 				return err
 			}

@@ -38,6 +38,7 @@ The exit status is 0 only if every voter answered and all agree.`,
 		if err != nil {
 			return err
 		}
+		tolerateOutputErrors(command)
 		admin, err := connectAdmin(command, flags)
 		if err != nil {
 			return err

@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+// LockName is the file whose lock excludes a second Create in one directory. The caller of Create holds it.
+const LockName = "backup" + disk.LockSuffix
 
 // Create copies every data shard from its leader into a directory that is
 // absent or empty. A node sends up to cluster.MaxReadsPerNode shards at a time. onProgress may be nil.
@@ -19,7 +23,7 @@ func Create(ctx context.Context, client *cluster.Client, directory Directory, on
 	}
 	if names, err := directory.FS.List(directory.Path); err != nil {
 		return nil, err
-	} else if len(names) > 0 {
+	} else if slices.ContainsFunc(names, func(name string) bool { return name != LockName }) {
 		return nil, fmt.Errorf("backup directory %s is not empty", directory.Path)
 	}
 	topology := client.GetTopology()

@@ -220,7 +220,7 @@ func (o *observer) checkOutages(calls history.History) {
 }
 
 func writeHistory(path string, calls history.History) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	file, err := os.Create(path)

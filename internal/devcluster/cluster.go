@@ -110,7 +110,7 @@ func (c *Cluster) prepareDirectory() error {
 	if err := discardInterruptedStart(c.options.DataDirectory); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(c.options.DataDirectory, 0o755); err != nil {
+	if err := os.MkdirAll(c.options.DataDirectory, 0o700); err != nil {
 		return err
 	}
 	if err := os.Remove(c.GetFilePath()); err != nil && !errors.Is(err, os.ErrNotExist) {

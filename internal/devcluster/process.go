@@ -33,7 +33,7 @@ type process struct {
 
 // startProcess runs command and appends its output to logFile.
 func startProcess(command []string, logFile string) (*process, error) {
-	output, err := os.OpenFile(logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	output, err := os.OpenFile(logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}

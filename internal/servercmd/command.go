@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 
@@ -73,6 +74,7 @@ configuration file (data-dir: VALUE). Flags override the environment, which over
 				return err
 			}
 			options.configureRuntime()
+			options.restrictDataDirectory()
 			if err := prepare(&options.config); err != nil {
 				return err
 			}
@@ -150,6 +152,17 @@ func (o *serverOptions) completeConfig() (err error) {
 	config.Registry = prometheus.NewRegistry()
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return nil
+}
+
+// restrictDataDirectory removes the group's access to the records of a data directory that an earlier release has created.
+func (o *serverOptions) restrictDataDirectory() {
+	for _, name := range []string{node.TablesName, node.LogName} {
+		if err := os.Chmod(filepath.Join(o.config.Node.DataDirectory, name), 0o700); errors.Is(err, os.ErrNotExist) {
+			return
+		} else if err != nil {
+			o.config.Node.Logger.Warn("cannot restrict the data directory to its owner", "error", err)
+		}
+	}
 }
 
 func requireLoopback(addresses ...string) error {

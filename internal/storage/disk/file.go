@@ -96,9 +96,9 @@ func SyncDirectory(fs FS, path string) error {
 	return nil
 }
 
-// MakeDirectory creates the directory at path and its missing parents, durably.
+// MakeDirectory creates the directory at path and its missing parents, durably and for the owner only.
 func MakeDirectory(fs FS, path string) error {
-	if err := fs.MkdirAll(path, 0o750); err != nil {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return fmt.Errorf("create directory %s: %w", path, err)
 	}
 	// Every ancestor is synced: an earlier process may have created it and

@@ -147,7 +147,7 @@ func (e *Engine) openDatabase() error {
 		return markCorruption(err)
 	}
 	stagingPath := fs.PathJoin(directory, stagingDirectory)
-	if err := errors.Join(fs.RemoveAll(stagingPath), fs.MkdirAll(stagingPath, 0o750)); err != nil {
+	if err := errors.Join(fs.RemoveAll(stagingPath), fs.MkdirAll(stagingPath, 0o700)); err != nil {
 		return err
 	}
 	e.pebbleOptions.ErrorIfNotExists = !isNew
