@@ -19,7 +19,7 @@ membership in them, and stops a deposed controller from planning. Comparing with
 direction, when the poll predates the adoption.
 
 **An empty node is adopted at once.** Waiting for all removals first would let one leaderless shard block the rebuild of all
-others. Messages name the store, so the new store cannot be mistaken for the old.
+others. Messages name the store, so the new store cannot be mistaken for the old. The old one may return: see former-stores.md.
 
 **Erasing a store needs a barrier per shard.** "No leader reports this node" is not enough: the leader may be deposed, or newly
 elected with the addition still unapplied. Options were a new linearizable membership call, or existing status fields. The

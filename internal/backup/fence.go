@@ -24,6 +24,7 @@ func listLostStores(survey *cluster.Survey, lostNodeIDs []uint32) (storeIDs []ui
 		if isLost {
 			storeIDs = append(storeIDs, descriptor.StoreId)
 		}
+		storeIDs = append(storeIDs, descriptor.FormerStoreIds...)
 	}
 	return storeIDs
 }

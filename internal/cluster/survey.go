@@ -71,6 +71,7 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 
 // Survey is the state that all nodes report at about one time.
 type Survey struct {
+	// Topology names the former stores that have returned as the current ones.
 	Topology *nodev1.Topology
 	// Statuses has an entry, by node ID, for each node that answered, and
 	// Failures one for each other node.
@@ -122,7 +123,8 @@ func pollTopology(ctx context.Context, topology *nodev1.Topology, getStatus stat
 			survey.Statuses[descriptor.Id] = statuses[index]
 		}
 	}
-	survey.Shards = planner.MergeReports(topology, survey.Statuses)
+	survey.Topology = planner.AdoptReturnedStores(topology, survey.Statuses)
+	survey.Shards = planner.MergeReports(survey.Topology, survey.Statuses)
 	return survey
 }
 

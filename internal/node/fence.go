@@ -37,7 +37,7 @@ func checkStoreIsCurrent(topology *nodev1.Topology, identity *nodev1.Identity) e
 	// A node ID that is not assigned yet was assigned by the lost metadata group.
 	case slices.Contains(topology.LostStoreIds, identity.StoreId) || identity.NodeId >= topology.NextNodeId && own == nil:
 		return fmt.Errorf("store %016x of node %d was declared lost by a recovery", identity.StoreId, identity.NodeId)
-	case own != nil && own.StoreId != identity.StoreId:
+	case own != nil && !own.HasStore(identity.StoreId):
 		return fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", identity.StoreId, own.Id, own.StoreId)
 	}
 	return nil

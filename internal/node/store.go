@@ -155,8 +155,11 @@ func (s *store) openFiles() (err error) {
 		Network: s.config.Network, Clock: s.config.Clock, Logger: s.logger, Log: s.log,
 		ClusterID: s.identity.ClusterId, StoreID: s.identity.StoreId, NodeID: s.identity.NodeId,
 		ResolveAddress: func(nodeID uint32) string { return findDescriptor(s.node.LoadTopology(), nodeID).GetPeerAddress() },
-		Loops:          loops,
-		OnMessages:     s.dispatchMessages,
+		HasStore: func(nodeID uint32, storeID uint64) bool {
+			return findDescriptor(s.node.LoadTopology(), nodeID).HasStore(storeID)
+		},
+		Loops:      loops,
+		OnMessages: s.dispatchMessages,
 		OnPeerChange: func(peer *transport.Peer, up bool) {
 			s.node.isAddressConfirmed.Store(true)
 			if up {

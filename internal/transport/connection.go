@@ -28,6 +28,8 @@ type connection struct {
 	// isSilent is set from half of silenceTimeout on.
 	isSilent atomic.Bool
 	flags    atomic.Uint32
+	// isVerified is set once the peer has compared its sighting of this store, if it has one.
+	isVerified atomic.Bool
 	// hasReceivedFrame belongs to the loop.
 	hasReceivedFrame bool
 	// closed receives the reason why the socket has ended.
@@ -66,8 +68,10 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 		return err
 	}
 	dialed := c.peer != nil
+	var sent hello
 	if dialed {
-		if err := writeHello(socket, c.peer.buildHello()); err != nil {
+		sent = c.peer.buildHello()
+		if err := writeHello(socket, sent); err != nil {
 			return err
 		}
 	}
@@ -95,11 +99,16 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 		t.config.OnOldDisk(err)
 		return err
 	}
+	c.peer = t.GetPeer(uint32(remote.fromNodeID))
+	c.peer.registeredStoreID.Store(remote.storeID)
+	// A caller has to guess the store whose sighting it presents. After a wrong guess it sends no frame.
+	c.isVerified.Store(dialed || remote.seen.storeID == 0 || remote.seen.storeID == t.config.StoreID)
 	if !dialed {
-		c.peer = t.GetPeer(uint32(remote.fromNodeID))
 		if err := writeHello(socket, c.peer.buildHello()); err != nil {
 			return err
 		}
+	} else if sent.seen.storeID != remote.storeID && c.peer.findSighting(remote.storeID).storeID != 0 {
+		return fmt.Errorf("node %d has returned to store %016x, whose position the next handshake presents", remote.fromNodeID, remote.storeID)
 	}
 	c.preferred = dialed == (nodeID < remote.fromNodeID)
 	return socket.SetDeadline(time.Time{})
@@ -121,6 +130,8 @@ func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 		}
 		if !c.hasReceivedFrame {
 			c.hasReceivedFrame = true
+			c.isVerified.Store(true)
+			c.peer.attempted.Store(true)
 			// Every log submission that the peer's messages cause then includes its boot.
 			c.peer.transport.persistSightings()
 		}

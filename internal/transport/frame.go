@@ -59,12 +59,6 @@ type hello struct {
 	seen sighting
 }
 
-// sighting is a durable log position of a peer's store.
-type sighting struct {
-	storeID  uint64
-	position logstore.Position
-}
-
 func (h *hello) listFields() [helloFieldCount]*uint64 {
 	return [...]*uint64{
 		&h.clusterID, &h.fromNodeID, &h.toNodeID, &h.storeID,

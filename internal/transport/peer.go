@@ -15,8 +15,8 @@ type Peer struct {
 
 	// connection is nil while the peer is down.
 	connection atomic.Pointer[connection]
-	// registeredBootID is that of the process that last answered at the peer's address.
-	registeredBootID atomic.Uint64
+	// registeredBootID and registeredStoreID are those of the process that last answered at the peer's address.
+	registeredBootID, registeredStoreID atomic.Uint64
 	// attempted is set once a dial has ended in a handshake or an error.
 	attempted     atomic.Bool
 	dialing       atomic.Bool
@@ -24,8 +24,9 @@ type Peer struct {
 
 	// mutex guards the fields below, and orders the OnPeerChange calls.
 	mutex sync.Mutex
-	seen  sighting
-	clock peerClock
+	// sightings has the latest one last.
+	sightings []sighting
+	clock     peerClock
 }
 
 // GetNodeID returns the peer's node ID.
@@ -64,9 +65,11 @@ func (p *Peer) IsSuspect() bool {
 	return c == nil || (c.isSilent.Load() && !c.socket.HasActivity())
 }
 
-// IsVerified reports whether the peer is connected. Each handshake compares log
-// positions, so the peer then has no evidence of an old disk.
-func (p *Peer) IsVerified() bool { return p.connection.Load() != nil }
+// IsVerified reports whether the peer is connected, and has no evidence of an old disk.
+func (p *Peer) IsVerified() bool {
+	c := p.connection.Load()
+	return c != nil && c.isVerified.Load()
+}
 
 // GetFlags returns the flags of the latest frame, or FlagUnfit while the peer is down.
 func (p *Peer) GetFlags() Flags {
@@ -78,11 +81,9 @@ func (p *Peer) GetFlags() Flags {
 
 func (p *Peer) buildHello() hello {
 	config := &p.transport.config
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	return hello{
 		clusterID: config.ClusterID, fromNodeID: uint64(config.NodeID), toNodeID: uint64(p.nodeID),
-		storeID: config.StoreID, position: config.Log.GetPosition(), seen: p.seen,
+		storeID: config.StoreID, position: config.Log.GetPosition(), seen: p.findSighting(p.registeredStoreID.Load()),
 	}
 }
 
@@ -105,7 +106,9 @@ func (p *Peer) attachConnection(c *connection) bool {
 	c.frameTime = p.transport.getElapsedTime()
 	c.silentSince = c.frameTime
 	p.connection.Store(c)
-	p.attempted.Store(true)
+	if c.isVerified.Load() {
+		p.attempted.Store(true)
+	}
 	p.transport.config.OnPeerChange(p, true)
 	return true
 }
@@ -133,9 +136,7 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
 	if p.connection.Load() != c {
 		return false
 	}
-	if seen.position.BootID != p.seen.position.BootID || seen.position.Offset > p.seen.position.Offset {
-		p.seen = seen
-	}
+	p.recordSighting(seen)
 	p.clock.addSample(seen.position.BootID, header.flags&flagSteadyTime != 0, header.time-now.Milliseconds())
 	c.frameTime = now
 	return true

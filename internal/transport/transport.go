@@ -8,12 +8,9 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -26,10 +23,8 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/network"
-	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wakeup"
-	"github.com/dorellpay/onelog/internal/wire"
 )
 
 // PositionLog is the part of the log store that detects old disks.
@@ -51,6 +46,8 @@ type Config struct {
 
 	// ResolveAddress returns a node's peer address, or "" if the node is unknown.
 	ResolveAddress func(nodeID uint32) string
+	// HasStore reports whether a store is the current or a former one of a node.
+	HasStore func(nodeID uint32, storeID uint64) bool
 	// Loops read the connections. Their owners close them when the context ends.
 	Loops []*eventloop.Loop
 	// OnMessages receives the messages of one frame, on a loop, and owns the buffer.
@@ -99,15 +96,8 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 		t.WatchLoop(loop)
 	}
 	t.flags.Store(uint32(FlagCompares))
-	decoder := wire.NewDecoder(t.persistedSightings)
-	for decoder.Len() > 0 {
-		peer := t.GetPeer(uint32(decoder.ReadUvarint()))
-		peer.seen = sighting{storeID: decoder.ReadUint64(), position: logstore.Position{
-			BootNumber: decoder.ReadUvarint(), BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint(),
-		}}
-	}
-	if err := decoder.Err(); err != nil {
-		return nil, fmt.Errorf("decode peer positions: %w: %w", err, disk.ErrCorrupt)
+	if err := t.loadSightings(); err != nil {
+		return nil, err
 	}
 	return t, nil
 }
@@ -227,28 +217,5 @@ func (t *Transport) handleTick(tick int64) {
 	}
 	if tick%maintenanceTicks == 0 {
 		t.persistSightings()
-	}
-}
-
-func (t *Transport) persistSightings() {
-	t.sightingsMutex.Lock()
-	defer t.sightingsMutex.Unlock()
-	var state []byte
-	for _, peer := range t.ListPeers() {
-		peer.mutex.Lock()
-		seen := peer.seen
-		peer.mutex.Unlock()
-		if seen.storeID == 0 {
-			continue
-		}
-		state = binary.AppendUvarint(state, uint64(peer.nodeID))
-		state = binary.LittleEndian.AppendUint64(state, seen.storeID)
-		state = binary.AppendUvarint(state, seen.position.BootNumber)
-		state = binary.LittleEndian.AppendUint64(state, seen.position.BootID)
-		state = binary.AppendUvarint(state, seen.position.Offset)
-	}
-	if !bytes.Equal(state, t.persistedSightings) {
-		t.persistedSightings = state
-		t.config.Log.SetNodeState(state)
 	}
 }

@@ -24,6 +24,10 @@ type modelNode struct {
 	topologyVersion uint64
 	replicas        map[uint32]*modelReplica
 	load            *nodev1.Load
+	// unmounted is the node with the directory that swapDirectory has replaced.
+	unmounted *modelNode
+	// wasUnmounted is set for a store that has left its node at some time.
+	wasUnmounted bool
 }
 
 type modelReplica struct {
@@ -106,6 +110,18 @@ func (m *model) wipeNode(id uint32) {
 	descriptor := m.nodes[id].descriptor.CloneVT()
 	descriptor.StoreId = m.lastStoreID
 	m.nodes[id] = &modelNode{descriptor: descriptor, isDown: m.nodes[id].isDown, replicas: make(map[uint32]*modelReplica)}
+}
+
+// swapDirectory restarts a node with the directory that the last call replaced, or else with an empty one.
+func (m *model) swapDirectory(id uint32) {
+	previous := m.nodes[id]
+	if m.wipeNode(id); previous.unmounted != nil {
+		m.nodes[id], previous.unmounted.isDown = previous.unmounted, previous.isDown
+	}
+	m.nodes[id].unmounted, previous.wasUnmounted = previous, true
+	for _, replica := range previous.replicas {
+		replica.isLeader = false
+	}
 }
 
 // editNodes changes the plan as the Admin service does.
@@ -219,6 +235,13 @@ func (m *model) executeNodeAction(node *modelNode, action Action) bool {
 	case action.Kind == Join && node.state == nodev1.NodeStatus_STATE_EMPTY && FindNode(action.Topology, action.NodeID).StoreId == node.descriptor.StoreId:
 		m.joinNode(node, action.Topology)
 	case action.Kind == SetTopology && node.state == nodev1.NodeStatus_STATE_ACTIVE:
+		if action.Topology.Version > node.topologyVersion && !FindNode(action.Topology, action.NodeID).HasStore(node.descriptor.StoreId) {
+			for id, shard := range m.shards {
+				member := FindMember(shard.membership, action.NodeID)
+				require.False(m.t, member.GetStoreId() == node.descriptor.StoreId && !member.Learner, "store of node %d was excluded while it is a voter of shard %d", action.NodeID, id)
+			}
+			node.state = nodev1.NodeStatus_STATE_DAMAGED
+		}
 		node.topologyVersion = max(node.topologyVersion, action.Topology.Version)
 	case action.Kind == EraseStore && node.state == nodev1.NodeStatus_STATE_DAMAGED && action.StoreID == node.descriptor.StoreId:
 		for id, shard := range m.shards {
@@ -292,12 +315,12 @@ func countVoters(membership *nodev1.Membership) int {
 }
 
 // checkRemoval requires that the quorum stays a majority of the placement, and
-// that a voter with intact data leaves a full set of voters.
+// that a voter with intact data that was never unmounted leaves a full set of voters.
 func (m *model) checkRemoval(id uint32, removed *nodev1.Member, next *nodev1.Membership) {
 	replicaCount := min(int(m.plan.Topology.ReplicaCount), placement.MetadataReplicaCount)
 	require.Greater(m.t, countVoters(next)/2+1, replicaCount/2, "quorum of shard %d", id)
 	node := m.nodes[removed.NodeId]
-	if removed.Learner || node == nil || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
+	if removed.Learner || node == nil || node.wasUnmounted || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
 		return
 	}
 	require.GreaterOrEqual(m.t, countVoters(next), replicaCount, "voters of shard %d", id)

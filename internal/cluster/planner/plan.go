@@ -91,11 +91,7 @@ func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescrip
 	}
 	for index, current := range descriptors {
 		node, next := p.nodes[current.Id], current.CloneVT()
-		state, reported := node.status.GetState(), node.status.GetNode()
-		isNewStore := node.status != nil && (state == nodev1.NodeStatus_STATE_EMPTY || state == nodev1.NodeStatus_STATE_DAMAGED)
-		if node.isCurrent && (isNewStore || node.isActive()) {
-			next.StoreId, next.PeerAddress, next.HttpAddress, next.Zone = reported.StoreId, reported.PeerAddress, reported.HttpAddress, reported.Zone
-		}
+		p.adoptStore(node, next)
 		isOverdue := !node.downSince.IsZero() && now.Sub(node.downSince) >= p.replacementDelay
 		switch {
 		case current.State == nodev1.NodeDescriptor_STATE_DEAD && node.isActive():

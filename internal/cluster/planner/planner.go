@@ -4,13 +4,13 @@
 // The caller works in rounds: it polls the nodes, then reads the plan
 // linearizably, and passes both to Update. That order means that the plan is at
 // least as new as every membership, so a member whose store ID differs from the
-// plan's is gone for good.
+// plan's has left its node. It may return, and serves until its shard has removed it.
 //
 // Every action stays safe if it is delayed or comes from a deposed controller.
-// A membership change names the version that it was planned for, a voter with
-// an intact store is removed only from a membership whose other voters make up
-// a whole placement, no removal takes the quorum below a majority of the
-// placement, and a replica is erased only with proof of its removal.
+// A membership change names the version that it was planned for, a voter whose
+// store is intact and has stayed on its node is removed only from a membership whose
+// other voters make up a whole placement, no removal takes the quorum below a majority
+// of the placement, and a replica is erased only with proof of its removal.
 package planner
 
 import (
@@ -158,7 +158,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 		case node.descriptor.ClientAddress != descriptor.ClientAddress:
 			node.status, node.full = nil, Poll{}
 		case node.descriptor.StoreId != descriptor.StoreId:
-			node.isCurrent = false
+			node.isCurrent, node.full = false, Poll{}
 		}
 		node.descriptor, nodes[descriptor.Id] = descriptor, node
 	}

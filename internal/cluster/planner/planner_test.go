@@ -168,6 +168,36 @@ func TestPlanner_KeepsDamagedStoreWhileOnlyStaleStatusExcludesIt(t *testing.T) {
 	}
 }
 
+// Each empty start draws a new store ID.
+func TestPlanner_KeepsTheStoresOfALeaderlessShardThroughManyEmptyStarts(t *testing.T) {
+	m := newModel(t, 10, 20, 5)
+	planner, original := m.startPlanner(), map[uint32]*modelNode{}
+	for id, node := range m.nodes {
+		if node.replicas[0] == nil {
+			original[id] = node
+		}
+	}
+	for range 2 * maxFormerStoreCount {
+		for id := range original {
+			m.wipeNode(id)
+		}
+		m.runRound(planner, 20)
+	}
+	for id, node := range original {
+		require.Len(t, FindNode(m.plan.Topology, id).FormerStoreIds, maxFormerStoreCount)
+		m.nodes[id] = node
+	}
+	m.runUntilConverged(planner, 5)
+	require.Zero(t, m.actionCounts[RemoveMember])
+
+	// With leaders again, the next replacement ends the list.
+	for id, node := range original {
+		m.wipeNode(id)
+		m.runUntilConverged(planner, 2*fullPollRounds)
+		require.Equal(t, []uint64{node.descriptor.StoreId}, FindNode(m.plan.Topology, id).FormerStoreIds)
+	}
+}
+
 func TestPlanner_ReplacesDeadNodeAfterDelayAndUsesItAgain(t *testing.T) {
 	m := newModel(t, 10, 40, 5)
 	planner := m.startPlanner()
@@ -266,11 +296,13 @@ func injectFault(t *rapid.T, m *model) {
 		return node != nil && member.NodeId != nodeID && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId
 	}
 	canLoseStore := !slices.ContainsFunc(m.shards, func(shard modelShard) bool { return !HasMajority(shard.membership, isIntact) })
-	switch fault := rapid.SampledFrom([]string{"stop", "start", "start", "wipe", "damage", "add", "drain", "wait"}).Draw(t, "fault"); {
+	switch fault := rapid.SampledFrom([]string{"stop", "start", "start", "wipe", "swap", "swap", "damage", "add", "drain", "wait"}).Draw(t, "fault"); {
 	case fault == "stop" || fault == "start":
 		m.nodes[nodeID].isDown = fault == "stop"
 	case fault == "wipe" && canLoseStore:
 		m.wipeNode(nodeID)
+	case fault == "swap" && canLoseStore:
+		m.swapDirectory(nodeID)
 	case fault == "damage" && canLoseStore && m.nodes[nodeID].state == nodev1.NodeStatus_STATE_ACTIVE:
 		m.nodes[nodeID].state = nodev1.NodeStatus_STATE_DAMAGED
 	case fault == "add":

@@ -91,7 +91,7 @@ func (s *shardState) isRemoved(replica Replica) bool {
 		FindMember(s.membership, replica.NodeID).GetReplicaId() != replica.Status.ReplicaId
 }
 
-// isGone reports whether a member will never take part in Raft again.
+// isGone reports whether a member is damaged, missing, or in a store that has left its node.
 func (p *Planner) isGone(shard *shardState, member *nodev1.Member) bool {
 	node := p.nodes[member.NodeId]
 	return node == nil || member.StoreId != node.descriptor.StoreId ||
@@ -127,15 +127,16 @@ func (p *Planner) keepsQuorum(id uint32, removed *nodev1.Member) bool {
 // one, so a repair neither lowers nor raises the quorum (journal/repair-quorum.md).
 func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bool) {
 	shard := &p.shards[id]
+	// Without a leader, a removed replica may be the best one that a recovery finds.
+	leader := p.nodes[shard.leaderID]
+	if !leader.isServing() {
+		return Action{}, false
+	}
 	for _, replica := range shard.report.Replicas {
 		if shard.isRemoved(replica) && p.nodes[replica.NodeID].isActive() {
 			erasure := Action{Kind: EraseReplica, Recipient: p.nodes[replica.NodeID].descriptor, NodeID: replica.NodeID}
 			return erasure, shard.storedVersion >= shard.membership.Version
 		}
-	}
-	leader := p.nodes[shard.leaderID]
-	if !leader.isServing() {
-		return Action{}, false
 	}
 	ask := func(kind Kind, nodeID uint32) (Action, bool) {
 		// A leader takes the placement's size, which changes only for the metadata group, from its own topology. With

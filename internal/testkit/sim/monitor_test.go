@@ -135,6 +135,13 @@ func (m *monitor) reserveDamage(machine *simNode) bool {
 	return true
 }
 
+// allowDamage lets a scenario exceed the limit of reserveDamage.
+func (m *monitor) allowDamage(machine *simNode) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.damagedNodes[machine] = true
+}
+
 // observeHealth records that every shard has all its replicas. A damaged node
 // that still has its store remains damaged: a flipped bit can stay unread.
 func (m *monitor) observeHealth(statuses map[*simNode]*nodev1.NodeStatus) {

@@ -165,9 +165,8 @@ func TestDivergence_StopsTheShardUntilOneHistoryIsErased(t *testing.T) {
 		time.Sleep(time.Second)
 		s.requireRefusal(key, s.nodes...)
 
-		s.monitor.mutex.Lock()
-		s.monitor.damagedNodes[s.nodes[0]], s.monitor.damagedNodes[s.nodes[1]] = true, true
-		s.monitor.mutex.Unlock()
+		s.monitor.allowDamage(s.nodes[0])
+		s.monitor.allowDamage(s.nodes[1])
 		s.nodes[0].loseDisk()
 		s.nodes[1].loseDisk()
 		require.Equal(s.t, "second history", s.readValue(key))

@@ -231,10 +231,13 @@ type NodeDescriptor struct {
 	HttpAddress   string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone          string                 `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The node's current store. An empty disk is a new store.
-	StoreId       uint64               `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	State         NodeDescriptor_State `protobuf:"varint,7,opt,name=state,proto3,enum=onelog.node.v1.NodeDescriptor_State" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreId uint64               `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	State   NodeDescriptor_State `protobuf:"varint,7,opt,name=state,proto3,enum=onelog.node.v1.NodeDescriptor_State" json:"state,omitempty"`
+	// Earlier stores of the node, which may return. One is listed at least until
+	// every shard has committed its removal. Any other store must not serve.
+	FormerStoreIds []uint64 `protobuf:"fixed64,8,rep,packed,name=former_store_ids,json=formerStoreIds,proto3" json:"former_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeDescriptor) Reset() {
@@ -314,6 +317,13 @@ func (x *NodeDescriptor) GetState() NodeDescriptor_State {
 		return x.State
 	}
 	return NodeDescriptor_STATE_ACTIVE
+}
+
+func (x *NodeDescriptor) GetFormerStoreIds() []uint64 {
+	if x != nil {
+		return x.FormerStoreIds
+	}
+	return nil
 }
 
 type Placement struct {
@@ -2468,7 +2478,7 @@ var File_onelog_node_v1_node_proto protoreflect.FileDescriptor
 const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x19onelog/node/v1/node.proto\x12\x0eonelog.node.v1\"\a\n" +
-	"\x05Empty\"\xb7\x02\n" +
+	"\x05Empty\"\xe1\x02\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -2476,7 +2486,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fhttp_address\x18\x04 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x19\n" +
 	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12:\n" +
-	"\x05state\x18\a \x01(\x0e2$.onelog.node.v1.NodeDescriptor.StateR\x05state\"=\n" +
+	"\x05state\x18\a \x01(\x0e2$.onelog.node.v1.NodeDescriptor.StateR\x05state\x12(\n" +
+	"\x10former_store_ids\x18\b \x03(\x06R\x0eformerStoreIds\"=\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x0e\n" +

@@ -1,0 +1,72 @@
+package planner
+
+import (
+	"slices"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// Another store at a node's address does not prove that the previous one is lost: its
+// volume may only be unmounted. Each shard's membership decides which store it uses, so
+// a descriptor lists the previous stores, and takes one back when it returns.
+
+// maxFormerStoreCount bounds NodeDescriptor.FormerStoreIds. At the bound a new store waits for its adoption.
+const maxFormerStoreCount = 8
+
+// hasReturned reports whether status, which may be nil, comes from a former store that may serve again.
+func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
+	storeID := status.GetNode().GetStoreId()
+	return slices.Contains(descriptor.FormerStoreIds, storeID) && !slices.Contains(topology.LostStoreIds, storeID)
+}
+
+// replaceStore makes storeID, which differs from the descriptor's store, the current one.
+func replaceStore(descriptor *nodev1.NodeDescriptor, storeID uint64) {
+	descriptor.FormerStoreIds = slices.DeleteFunc(append(descriptor.FormerStoreIds, descriptor.StoreId), func(formerID uint64) bool { return formerID == storeID })
+	descriptor.StoreId = storeID
+}
+
+// AdoptReturnedStores returns topology as the controller will change it for the former stores
+// among statuses. The metadata group may have no leader that could. The version stays the same.
+func AdoptReturnedStores(topology *nodev1.Topology, statuses map[uint32]*nodev1.NodeStatus) *nodev1.Topology {
+	adopted := topology
+	for index, descriptor := range topology.Nodes {
+		if status := statuses[descriptor.Id]; hasReturned(topology, descriptor, status) {
+			if adopted == topology {
+				adopted = topology.CloneVT()
+			}
+			replaceStore(adopted.Nodes[index], status.Node.StoreId)
+		}
+	}
+	return adopted
+}
+
+// adoptStore records the store that a node reports in next, a copy of its descriptor, if that store may be used or erased.
+func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
+	state, reported := node.status.GetState(), node.status.GetNode()
+	isNewStore := node.status != nil && (state == nodev1.NodeStatus_STATE_EMPTY || state == nodev1.NodeStatus_STATE_DAMAGED)
+	if !node.isCurrent || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
+		return
+	}
+	if reported.StoreId != next.StoreId {
+		needed := slices.DeleteFunc(slices.Clone(next.FormerStoreIds), func(storeID uint64) bool {
+			return storeID == reported.StoreId || p.isRemovedEverywhere(next.Id, storeID)
+		})
+		if len(needed) >= maxFormerStoreCount {
+			return
+		}
+		next.FormerStoreIds = needed
+		replaceStore(next, reported.StoreId)
+	}
+	next.PeerAddress, next.HttpAddress, next.Zone = reported.PeerAddress, reported.HttpAddress, reported.Zone
+}
+
+// isRemovedEverywhere reports whether every shard has a leader, and has stored a membership without the store.
+func (p *Planner) isRemovedEverywhere(nodeID uint32, storeID uint64) bool {
+	for id := range p.shards {
+		shard := &p.shards[id]
+		if !shard.report.HasConfirmedLeader() || shard.storedVersion < shard.membership.GetVersion() || FindMember(shard.membership, nodeID).GetStoreId() == storeID {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// unmountedDuration lets the controller adopt an empty directory, and copy replicas to it.
+const unmountedDuration = 5 * time.Second
+
+// mountedDisks maps each machine to a directory that it can start with.
+type mountedDisks map[*simNode]*simdisk.Disk
+
+func createEmptyDisks(machines ...*simNode) mountedDisks {
+	disks := mountedDisks{}
+	for _, machine := range machines {
+		disks[machine] = simdisk.New(uint64(machine.id))
+	}
+	return disks
+}
+
+// swapDisks restarts machines together with other directories, and returns the previous ones.
+func (s *simulation) swapDisks(disks mountedDisks) (previous mountedDisks) {
+	previous = mountedDisks{}
+	for _, machine := range s.nodes {
+		if disk := disks[machine]; disk != nil {
+			s.monitor.allowDamage(machine)
+			machine.crashProcess(simdisk.ProcessCrash)
+			previous[machine] = machine.getDisk()
+			machine.restoreDirectory(disk)
+		}
+	}
+	s.startNodes()
+	return previous
+}
+
+func (s *simulation) listStoreIDs() (storeIDs []uint64) {
+	for _, machine := range s.nodes {
+		storeIDs = append(storeIDs, machine.requireStatus().Node.StoreId)
+	}
+	return storeIDs
+}
+
+// selectReplicaNodes returns a data shard and count of its nodes, of which metadataCount are in the metadata group.
+func (s *simulation) selectReplicaNodes(count, metadataCount int) (shard uint32, machines []*simNode) {
+	placements := s.waitUntilBalanced().topology.Shards
+	for _, shard := range s.listDataShards() {
+		var inside, outside []*simNode
+		for _, nodeID := range placements[shard].NodeIds {
+			if slices.Contains(placements[keyspace.MetadataShard].NodeIds, nodeID) {
+				inside = append(inside, s.nodes[nodeID-1])
+			} else {
+				outside = append(outside, s.nodes[nodeID-1])
+			}
+		}
+		if len(inside) >= metadataCount && len(outside) >= count-metadataCount {
+			return shard, slices.Concat(inside[:metadataCount], outside[:count-metadataCount])
+		}
+	}
+	s.t.Fatalf("no shard of %v has %d nodes with %d in the metadata group", placements, count, metadataCount)
+	return 0, nil
+}
+
+func newFleetOptions(nodeCount int) options {
+	options := newOptions()
+	options.nodeCount, options.shardCount, options.workload.MeanInterval = nodeCount, 4, 200*time.Millisecond
+	return options
+}
+
+// A majority of a shard starts without its volumes. The second round finds the
+// directories of the first, and the third new ones.
+func TestFormerStores_ServeAgainAfterStartsWithOtherDirectories(t *testing.T) {
+	for name, shape := range map[string]struct{ nodeCount, swappedCount, metadataCount int }{
+		"three_of_ten": {10, 3, 0}, "five_of_ten": {10, 5, 0}, "three_of_five": {5, 3, 3}, "five_of_five": {5, 5, 5},
+		// The temporary stores become voters of the shards that keep a majority.
+		"three_of_seven": {7, 3, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newFleetOptions(shape.nodeCount)
+			options.replacementDelay = unmountedDuration / 2
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				shard, machines := s.selectReplicaNodes(shape.swappedCount, shape.metadataCount)
+				key, storeIDs, temporary := s.getKey(shard, "key"), s.listStoreIDs(), createEmptyDisks(machines...)
+				for round := range 3 {
+					require.EqualValues(s.t, round+1, s.applyRequest(newIncrement(key)).Results[0].Counter)
+					if round == 2 {
+						temporary = createEmptyDisks(machines...)
+					}
+					original := s.swapDisks(temporary)
+					time.Sleep(unmountedDuration)
+					s.requireRefusal(key, s.nodes...)
+					temporary = s.swapDisks(original)
+					require.Equal(s.t, fmt.Sprint(round+1), s.readValue(key))
+					s.waitUntilHealthy()
+					require.Equal(s.t, storeIDs, s.listStoreIDs())
+				}
+			})
+		})
+	}
+}
+
+// Old copies of a majority would elect a leader that lacks the last write.
+func TestFormerStores_AreNotReplacedByTheirOldCopies(t *testing.T) {
+	for name, startsEmpty := range map[string]bool{"at_once": false, "after_an_empty_start": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newFleetOptions(10), func(s *simulation, _ *simNode, _ []*simNode) {
+				shard, machines := s.selectReplicaNodes(3, 0)
+				key, storeIDs, copies := s.getKey(shard, "key"), s.listStoreIDs(), mountedDisks{}
+				for _, machine := range machines {
+					copies[machine] = machine.getDisk().Clone()
+				}
+				s.applyRequest(newIncrement(key))
+				time.Sleep(time.Second)
+				original := s.swapDisks(createEmptyDisks(machines...))
+				if startsEmpty {
+					time.Sleep(unmountedDuration)
+				}
+				s.swapDisks(copies)
+				time.Sleep(unmountedDuration)
+				for _, machine := range machines {
+					require.Contains(s.t, machine.requireStatus().Problem, "saw log position")
+				}
+				s.swapDisks(original)
+				require.Equal(s.t, "1", s.readValue(key))
+				s.waitUntilHealthy()
+				require.Equal(s.t, storeIDs, s.listStoreIDs())
+			})
+		})
+	}
+}
+
+// recoverFromReplicas requires that every recovered data shard has a surviving replica.
+func (s *simulation) recoverFromReplicas() {
+	s.monitor.mutex.Lock()
+	clear(s.monitor.leaders) // A recovered shard repeats terms.
+	s.monitor.mutex.Unlock()
+	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+		recovery, err := backup.PlanRecovery(ctx, admin, nil, nil)
+		require.NoError(s.t, err)
+		require.NotEmpty(s.t, recovery.Shards)
+		return recovery.Execute(ctx, admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
+	}))
+}
+
+// The shard has moved to the temporary stores, so the original ones must not elect a leader.
+// With ten nodes the controller keeps running, and must not erase their removed replicas.
+func TestRecover_UsesTheReplicasOfFormerStores(t *testing.T) {
+	for nodeCount, metadataCount := range map[int]int{5: 5, 10: 0} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runScenario(t, newFleetOptions(nodeCount), func(s *simulation, _ *simNode, _ []*simNode) {
+				shard, machines := s.selectReplicaNodes(5, metadataCount)
+				key, storeIDs, original := s.getKey(shard, "key"), s.listStoreIDs(), mountedDisks{}
+				s.stopWorkload()
+				s.applyRequest(newIncrement(key))
+				for _, machine := range machines {
+					original[machine] = s.swapDisks(createEmptyDisks(machine))[machine]
+					machine.waitUntilRebuilt(storeIDs[machine.id-1])
+				}
+				s.swapDisks(original)
+				time.Sleep(unmountedDuration)
+				s.requireRefusal(key, s.nodes...)
+				s.recoverFromReplicas()
+				require.Equal(s.t, "1", s.readValue(key))
+				s.waitUntilHealthy()
+				require.Equal(s.t, storeIDs, s.listStoreIDs())
+			})
+		})
+	}
+}
+
+// The original stores are a majority of the membership that the recovery has replaced.
+func TestRecover_FencesFormerStores(t *testing.T) {
+	runScenario(t, newFleetOptions(10), func(s *simulation, _ *simNode, _ []*simNode) {
+		shard, machines := s.selectReplicaNodes(3, 0)
+		key := s.getKey(shard, "key")
+		s.stopWorkload()
+		s.applyRequest(newPut(key, "old"))
+		time.Sleep(time.Second)
+		original := s.swapDisks(createEmptyDisks(machines...))
+		time.Sleep(unmountedDuration)
+		s.recoverFromReplicas()
+		s.applyRequest(newPut(key, "new"))
+		s.waitUntilHealthy()
+
+		temporary := s.swapDisks(original)
+		stopReads := s.watchReads(key, "new", s.nodes...)
+		time.Sleep(unmountedDuration)
+		for _, machine := range machines {
+			require.Equal(s.t, nodev1.NodeStatus_STATE_DAMAGED, machine.requireStatus().State)
+		}
+		s.swapDisks(temporary)
+		s.waitUntilHealthy()
+		require.Positive(s.t, stopReads())
+	})
+}

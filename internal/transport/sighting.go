@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+// A node can return to an earlier store, so a peer has one sighting for each store
+// that may still serve. A start with an empty directory then erases no evidence of a rollback.
+
+// sighting is a durable log position of a peer's store.
+type sighting struct {
+	storeID  uint64
+	position logstore.Position
+}
+
+// findSighting returns the zero value for a store that has sent no frame.
+func (p *Peer) findSighting(storeID uint64) sighting {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := slices.IndexFunc(p.sightings, func(seen sighting) bool { return seen.storeID == storeID }); index >= 0 {
+		return p.sightings[index]
+	}
+	return sighting{}
+}
+
+// recordSighting requires the mutex.
+func (p *Peer) recordSighting(seen sighting) {
+	last := len(p.sightings) - 1
+	if last < 0 || p.sightings[last].position.BootID != seen.position.BootID {
+		p.sightings = slices.DeleteFunc(p.sightings, func(other sighting) bool {
+			return other.storeID == seen.storeID || !p.transport.config.HasStore(p.nodeID, other.storeID)
+		})
+		p.sightings = append(p.sightings, seen)
+	} else if seen.position.Offset > p.sightings[last].position.Offset {
+		p.sightings[last] = seen
+	}
+}
+
+func (t *Transport) loadSightings() error {
+	decoder := wire.NewDecoder(t.persistedSightings)
+	for decoder.Len() > 0 {
+		peer := t.GetPeer(uint32(decoder.ReadUvarint()))
+		seen := sighting{storeID: decoder.ReadUint64(), position: logstore.Position{
+			BootNumber: decoder.ReadUvarint(), BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint(),
+		}}
+		peer.sightings = append(peer.sightings, seen)
+		peer.registeredStoreID.Store(seen.storeID)
+	}
+	if err := decoder.Err(); err != nil {
+		return fmt.Errorf("decode peer positions: %w: %w", err, disk.ErrCorrupt)
+	}
+	return nil
+}
+
+// persistSightings writes each peer's latest sighting last, because earlier releases keep only that one.
+func (t *Transport) persistSightings() {
+	t.sightingsMutex.Lock()
+	defer t.sightingsMutex.Unlock()
+	var state []byte
+	for _, peer := range t.ListPeers() {
+		peer.mutex.Lock()
+		for _, seen := range peer.sightings {
+			state = binary.AppendUvarint(state, uint64(peer.nodeID))
+			state = binary.LittleEndian.AppendUint64(state, seen.storeID)
+			state = binary.AppendUvarint(state, seen.position.BootNumber)
+			state = binary.LittleEndian.AppendUint64(state, seen.position.BootID)
+			state = binary.AppendUvarint(state, seen.position.Offset)
+		}
+		peer.mutex.Unlock()
+	}
+	if !bytes.Equal(state, t.persistedSightings) {
+		t.persistedSightings = state
+		t.config.Log.SetNodeState(state)
+	}
+}
