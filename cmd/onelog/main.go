@@ -32,7 +32,7 @@ func main() {
 	})
 	rootCommand.SetArgs(protectNegativeNumbers(rootCommand, os.Args[1:]))
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "onelog:", err)
+		rootCommand.PrintErrln("onelog:", err)
 		if failure, ok := errors.AsType[exitError](err); ok {
 			os.Exit(failure.status)
 		}

@@ -70,6 +70,8 @@ configuration file (data-dir: VALUE). Flags override the environment, which over
 			if err := settings.Apply(command.Flags(), os.Environ()); err != nil {
 				return err
 			}
+			options.config.Registry = prometheus.NewRegistry()
+			defer options.startLogOutput(command).flushLines()
 			if err := options.completeConfig(); err != nil {
 				return err
 			}
@@ -141,15 +143,9 @@ func (o *serverOptions) completeConfig() (err error) {
 	config.Node.FS, config.Node.Network, config.Node.Clock = disk.NewOS(), network.TCP{}, clock.System{}
 	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime = getCoreBusyTime, getMachineBusyTime
 	config.OpenFileLimit = getOpenFileLimit()
-	handlerOptions := &slog.HandlerOptions{Level: o.logLevel}
-	config.Node.Logger = slog.New(slog.NewTextHandler(os.Stderr, handlerOptions))
-	if o.logsJSON {
-		config.Node.Logger = slog.New(slog.NewJSONHandler(os.Stderr, handlerOptions))
-	}
 	if config.Node.Marker, err = marker.Map(markerDirectory, config.Node.PeerListenAddress); err != nil {
 		config.Node.Logger.Warn("no marker in shared memory: after each start, replicas must compare their logs with other voters", "error", err)
 	}
-	config.Registry = prometheus.NewRegistry()
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return nil
 }
