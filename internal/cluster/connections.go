@@ -32,8 +32,8 @@ const (
 // DialFunc opens a lazy connection to a node's client address.
 type DialFunc = func(address string) (*grpc.ClientConn, error)
 
-// Connections keeps one connection per client address. It is safe for
-// concurrent use.
+// Connections keeps one connection per client address, until it proves to lead to another
+// node. It is safe for concurrent use.
 type Connections struct {
 	dial      DialFunc
 	mutex     sync.Mutex
@@ -88,6 +88,16 @@ func (c *Connections) getConnection(address string) (*grpc.ClientConn, error) {
 	return c.byAddress[address], nil
 }
 
+// discardConnection makes the next call dial address, and so resolve its host name, again.
+func (c *Connections) discardConnection(address string, connection *grpc.ClientConn) {
+	c.mutex.Lock()
+	if c.byAddress[address] == connection {
+		delete(c.byAddress, address)
+	}
+	c.mutex.Unlock()
+	_ = connection.Close()
+}
+
 // GetStatus makes one attempt to get the status of the node at address.
 func (c *Connections) GetStatus(ctx context.Context, address string, omitReplicas bool) (nodeStatus *nodev1.NodeStatus, err error) {
 	err = ProbeNode(ctx, statusTimeout, func(ctx context.Context) (err error) {
@@ -138,7 +148,13 @@ func (a addressConnection) Invoke(ctx context.Context, method string, request, r
 	if err != nil {
 		return err
 	}
-	return classifyError(ctx, connection.Invoke(ctx, method, request, reply, options...))
+	err = connection.Invoke(ctx, method, request, reply, options...)
+	// This also finds an empty node, and one of another cluster.
+	nodeStatus, isStatus := reply.(*nodev1.NodeStatus)
+	if rpc.IsWrongNodeError(err) || err == nil && isStatus && nodeStatus.GetNode().GetClientAddress() != a.address {
+		a.connections.discardConnection(a.address, connection)
+	}
+	return classifyError(ctx, err)
 }
 
 func (a addressConnection) NewStream(ctx context.Context, descriptor *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -150,16 +166,21 @@ func (a addressConnection) NewStream(ctx context.Context, descriptor *grpc.Strea
 	if err != nil {
 		return nil, classifyError(ctx, err)
 	}
-	return classifiedStream{stream, ctx}, nil
+	return classifiedStream{stream, ctx, func() { a.connections.discardConnection(a.address, connection) }}, nil
 }
 
 type classifiedStream struct {
 	grpc.ClientStream
-	ctx context.Context
+	ctx               context.Context
+	discardConnection func()
 }
 
 func (s classifiedStream) RecvMsg(message any) error {
-	return classifyError(s.ctx, s.ClientStream.RecvMsg(message))
+	err := s.ClientStream.RecvMsg(message)
+	if rpc.IsWrongNodeError(err) {
+		s.discardConnection()
+	}
+	return classifyError(s.ctx, err)
 }
 
 // classifyError marks a configuration error as permanent, and names the timeout that has canceled a call.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -58,6 +59,10 @@ func (l *link) runStream() error {
 		batch, err := stream.Recv()
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
+		}
+		// The next dial resolves the host name again.
+		if batch.NodeId != 0 && batch.NodeId != l.nodeID {
+			return fmt.Errorf("the address leads to node %d", batch.NodeId)
 		}
 		answered = l.receiveBatch(batch, answered[:0], isFirst)
 		if isFirst {

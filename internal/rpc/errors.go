@@ -30,6 +30,18 @@ func IsConfigurationError(err error) bool {
 	}
 }
 
+const wrongNodeText = "the call has reached the wrong node"
+
+// NewWrongNodeError refuses a call to address, which is that of another node than nodeID.
+func NewWrongNodeError(address string, nodeID uint32) error {
+	return status.Errorf(codes.Unavailable, "%s: %s leads to node %d", wrongNodeText, address, nodeID)
+}
+
+// IsWrongNodeError reports whether a call failed with NewWrongNodeError. Only a new connection resolves the host name again.
+func IsWrongNodeError(err error) bool {
+	return status.Code(err) == codes.Unavailable && strings.HasPrefix(status.Convert(err).Message(), wrongNodeText)
+}
+
 // ConvertError returns the error of a gRPC call without its status code. It is permanent for a configuration error.
 func ConvertError(err error) error {
 	converted := errors.New(status.Convert(err).Message())

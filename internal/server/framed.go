@@ -39,6 +39,8 @@ type framedConnection struct {
 	spare []*onelogv1.Response
 	// output is the part of a frame that the socket has not been given, and frame a reusable buffer.
 	output, frame []byte
+	// unsentNodeID is 0 after the first batch.
+	unsentNodeID uint32
 	// The charges are those of the frame that is being sent.
 	requestBytes, resultBytes int64
 	// outputTimer runs while isOutputBlocked, which is while the client has not taken a piece of output.
@@ -74,7 +76,7 @@ func (s *Server) newFramedConnection(socket *eventloop.Socket, c *connection, pr
 			queue:           queue, caller: caller{Principal: principal},
 		},
 		socket: socket, cancel: cancel, stopWatching: context.AfterFunc(s.draining, socket.Notify),
-		inputTimer: c.newStallTimer(), outputTimer: c.newStallTimer(),
+		inputTimer: c.newStallTimer(), outputTimer: c.newStallTimer(), unsentNodeID: s.config.GetNodeID(),
 	}
 }
 
@@ -251,7 +253,8 @@ func (f *framedConnection) setOutputBlocked(isBlocked bool) {
 }
 
 func (f *framedConnection) encodeMessage() {
-	batch := onelogv1.ResponseBatch{Draining: f.hasAnnouncedDrain}
+	batch := onelogv1.ResponseBatch{Draining: f.hasAnnouncedDrain, NodeId: f.unsentNodeID}
+	f.unsentNodeID = 0
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
 	size := rpc.FrameHeaderSize + batch.SizeVT()
 	frame := slices.Grow(f.frame[:0], size)[:size]

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -97,6 +98,26 @@ func (s *Server) checkCaller(ctx context.Context, method string) error {
 	return s.config.CheckCaller(ctx, getCallerProcess(ctx))
 }
 
+// checkRecipient refuses an administrative call whose caller has dialed another node's registered
+// address. It admits the two calls by which a caller learns whom it has reached.
+func (s *Server) checkRecipient(ctx context.Context, method string) error {
+	dialed, nodeID := getAuthority(ctx), s.config.GetNodeID()
+	if method == nodev1.Node_GetStatus_FullMethodName || method == nodev1.Node_GetTopology_FullMethodName || dialed == s.config.Dialer.Caller.RegisteredAddress {
+		return nil
+	}
+	for _, other := range s.config.Node.LoadTopology().GetNodes() {
+		if other.ClientAddress == dialed && other.Id != nodeID {
+			return rpc.NewWrongNodeError(dialed, nodeID)
+		}
+	}
+	return nil
+}
+
+// getAuthority returns the address that the caller has dialed.
+func getAuthority(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, ":authority"), "")
+}
+
 func getCallerProcess(ctx context.Context) rpc.Process {
 	return rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
 }
@@ -109,7 +130,7 @@ func (s *Server) runPrivileged(ctx context.Context, method string, in proto.Mess
 	defer c.endRequest()
 	var err error
 	if principal.IsPrivileged() {
-		if err = s.checkCaller(ctx, method); err == nil {
+		if err = cmp.Or(s.checkRecipient(ctx, method), s.checkCaller(ctx, method)); err == nil {
 			err = handle()
 		}
 		if isRoutineCall(principal, method) {

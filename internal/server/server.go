@@ -52,6 +52,8 @@ type Config struct {
 	Logger *slog.Logger
 	// CheckCaller, if set, precedes each stream of requests, and each administrative call but GetTopology.
 	CheckCaller func(ctx context.Context, caller rpc.Process) error
+	// GetNodeID, if set, lets callers check which node they have reached.
+	GetNodeID func() uint32
 	// SetProcessHeader, if set, describes the process in a response that has the addresses of topology.
 	SetProcessHeader func(ctx context.Context, topology *nodev1.Topology)
 	// Registry receives the server's metrics, and is served at /metrics.
@@ -95,6 +97,9 @@ type Server struct {
 func New(config Config) *Server {
 	overheadBudget := max(config.MemoryBudget/overheadDivisor, minOverheadBudget)
 	config.MaxConnectionCount = min(cmp.Or(config.MaxConnectionCount, math.MaxInt), int(overheadBudget/connectionOverhead))
+	if config.GetNodeID == nil {
+		config.GetNodeID = func() uint32 { return 0 }
+	}
 	pools := budget.NewPools(config.MemoryBudget)
 	forwardedPools := pools.NewFraction(forwardedPoolDivisor)
 	draining, startDraining := context.WithCancel(context.Background())

@@ -49,7 +49,7 @@ func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 // sendBatches returns once the client has closed its side and has all responses.
 func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready <-chan struct{}, failures <-chan error) error {
 	var responses []*onelogv1.Response
-	ctx, batch, draining := sender.stream.Context(), new(onelogv1.ResponseBatch), s.draining.Done()
+	ctx, batch, draining := sender.stream.Context(), &onelogv1.ResponseBatch{NodeId: s.config.GetNodeID()}, s.draining.Done()
 	select {
 	case <-draining:
 		return status.Error(codes.Unavailable, "node is stopping")
@@ -76,6 +76,7 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 				batch.Responses, requestBytes, resultBytes = taken.takeMessage()
 				err = sender.sendMessage(batch, requestBytes, resultBytes)
 				clear(batch.Responses)
+				batch.NodeId = 0
 			}
 			if err != nil {
 				queue.discardResponses(taken)

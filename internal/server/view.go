@@ -4,12 +4,9 @@ import (
 	"context"
 	"net"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -87,7 +84,7 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 // bindRouting keeps a client of a copy away from the original. A cluster's only node
 // names the address that the client has dialed, and others let the client check theirs.
 func (s *Server) bindRouting(ctx context.Context, topology *nodev1.Topology, routing *onelogv1.Routing) {
-	authority := strings.Join(metadata.ValueFromIncomingContext(ctx, ":authority"), "")
+	authority := getAuthority(ctx)
 	if _, _, err := net.SplitHostPort(authority); err == nil && len(topology.Nodes) == 1 {
 		for _, only := range routing.Nodes {
 			only.ClientAddress = authority

@@ -1418,7 +1418,9 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The node is stopping. Close the sending side, and the node answers all
 	// earlier requests before it ends the stream.
-	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The Routing.Node.id of the sender, in the first batch of a stream. Older releases omit it.
+	NodeId        uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1467,13 @@ func (x *ResponseBatch) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *ResponseBatch) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type GetRequest struct {
@@ -2289,10 +2298,11 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\"^\n" +
+	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\"w\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"X\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\"X\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +

@@ -56,6 +56,7 @@ type Fabric struct {
 	hostFaults             map[string]HostFaults
 	blockedLinks           map[link]bool
 	dialCounts             map[link]int
+	resolvedHosts          map[link]string     // the host that a source reaches under a name
 	processes              map[string]*Process // the latest process of each host
 	connections            []*connection       // both ends of each, until they are closed
 	changed                chan struct{}       // closed and replaced when reachability changes
@@ -64,14 +65,15 @@ type Fabric struct {
 // New returns a fabric with no hosts. seed determines all latencies and frame faults.
 func New(seed uint64) *Fabric {
 	return &Fabric{
-		seed:         seed,
-		minLatency:   DefaultMinLatency,
-		maxLatency:   DefaultMaxLatency,
-		hostFaults:   map[string]HostFaults{},
-		blockedLinks: map[link]bool{},
-		dialCounts:   map[link]int{},
-		processes:    map[string]*Process{},
-		changed:      make(chan struct{}),
+		seed:          seed,
+		minLatency:    DefaultMinLatency,
+		maxLatency:    DefaultMaxLatency,
+		hostFaults:    map[string]HostFaults{},
+		blockedLinks:  map[link]bool{},
+		dialCounts:    map[link]int{},
+		resolvedHosts: map[link]string{},
+		processes:     map[string]*Process{},
+		changed:       make(chan struct{}),
 	}
 }
 
@@ -120,6 +122,15 @@ func (f *Fabric) Partition(left, right []string) {
 // Heal undoes every Block and Partition.
 func (f *Fabric) Heal() {
 	f.reconfigureLinks(func() { clear(f.blockedLinks) })
+}
+
+// ResolveName makes the later dials of name by the source hosts reach destination.
+func (f *Fabric) ResolveName(sources []string, name, destination string) {
+	f.reconfigureLinks(func() {
+		for _, source := range sources {
+			f.resolvedHosts[link{source, name}] = destination
+		}
+	})
 }
 
 // ResetConnections aborts every connection of host, and discards the data in

@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -96,6 +97,7 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 	f := p.fabric
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	host = cmp.Or(f.resolvedHosts[link{p.host, host}], host)
 	random := f.newRandom(link{p.host, address})
 	readyTime := time.Now().Add(2 * f.drawLatency(random))
 	for {
