@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	defaultRetentionMs = 24 * 60 * 60 * 1000
 	// maxSessionLifetimeMs is the documented hour, plus a margin for clock differences.
 	maxSessionLifetimeMs = 65 * 60 * 1000
 	fingerprintSize      = request.FingerprintSize
@@ -213,13 +212,12 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH,
 			"the idempotency key was already used with other parameters")
 	}
-	response := e.executeRequest(task, scratch)
-	retention := task.Request.Idempotency.RetentionMs
-	if retention == 0 {
-		retention = defaultRetentionMs
+	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
+		return refusal
 	}
-	scratch.record = keyspace.AppendRecord(scratch.record[:0],
-		keyspace.Record{Version: 1, ExpiresAt: e.getMeasuredTime() + retention, Value: fingerprint[:]})
+	response := e.executeRequest(task, scratch)
+	expiresAt := max(e.getMeasuredTime()+request.GetRetentionMs(task.Request.Idempotency), e.time.ToRetention(max(task.Request.RetryDeadlineMs, e.time.Deadline)))
+	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1, ExpiresAt: expiresAt, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, response)
 	if task.Request.Idempotency.StoreUnderAlternateKey {
 		index++

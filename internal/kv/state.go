@@ -101,6 +101,7 @@ func (s *State) Export() *nodev1.AppliedState {
 		ShardTimeMs:    s.time.Deadline,
 		RetentionLagMs: s.time.RetentionLag,
 		Rewinds:        s.time.Rewinds,
+		RewindBound:    s.time.RewindBound,
 		LastVersion:    s.lastVersion,
 		ImportFence:    s.importFence,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),

@@ -97,18 +97,35 @@ func (e *Evaluator) getTimeEpoch() uint64 { return e.lastVersion + 1 }
 
 // checkSessionExpiry refuses a session whose result the shard may have dropped, or
 // would have to keep too long.
-func (e *Evaluator) checkSessionExpiry(identity *onelogv1.Session) (response *onelogv1.Response) {
-	expiresAt, deadline := identity.ExpiresAtMs, e.time.Deadline
+func (e *Evaluator) checkSessionExpiry(identity *onelogv1.Session) *onelogv1.Response {
+	isRewound := e.time.HasExpired(keyspace.KindSession, keyspace.Record{Version: identity.TimeEpoch, ExpiresAt: identity.ExpiresAtMs})
+	return e.checkExpiry("session expires_at_ms", identity.ExpiresAtMs, identity.TimeEpoch, isRewound)
+}
+
+// checkRetryDeadline refuses an attempt that has found no idempotency record, if another attempt
+// of its call may have stored one that has expired. Such a record outlasts the retry deadline,
+// because only a rewind lets retention time gain on deadline time.
+func (e *Evaluator) checkRetryDeadline(message *onelogv1.Request) *onelogv1.Response {
+	if message.RetryDeadlineMs == 0 {
+		return nil
+	}
+	bound := e.time.RewindBound
+	isRewound := bound != nil && message.RetryTimeEpoch <= bound.LastVersion && message.RetryDeadlineMs <= bound.TimeMs+maxSessionLifetimeMs
+	return e.checkExpiry("retry_deadline_ms", message.RetryDeadlineMs, message.RetryTimeEpoch, isRewound)
+}
+
+func (e *Evaluator) checkExpiry(field string, expiresAt, epoch uint64, isRewound bool) (response *onelogv1.Response) {
+	deadline := e.time.Deadline
 	switch {
 	case expiresAt <= deadline:
 		response = NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
-			fmt.Sprintf("session expires_at_ms %d is behind shard time %d", expiresAt, deadline))
+			fmt.Sprintf("%s %d is behind shard time %d, so the result of an earlier attempt may have expired", field, expiresAt, deadline))
 	case expiresAt > deadline+maxSessionLifetimeMs:
 		response = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_INVALID,
-			fmt.Sprintf("session expires_at_ms %d is more than one hour after shard time %d", expiresAt, deadline))
-	case e.time.HasExpired(keyspace.KindSession, keyspace.Record{Version: identity.TimeEpoch, ExpiresAt: expiresAt}):
+			fmt.Sprintf("%s %d is more than one hour after shard time %d", field, expiresAt, deadline))
+	case isRewound:
 		response = NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
-			fmt.Sprintf("shard time had passed session expires_at_ms %d, and was set back after time_epoch %d", expiresAt, identity.TimeEpoch))
+			fmt.Sprintf("shard time was set back after time_epoch %d, so %s %d may have passed", epoch, field, expiresAt))
 	default:
 		return nil
 	}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -84,6 +85,61 @@ func TestShardTime_KeepsRetentionsAndRevivesNothingUnderAnySteps(t *testing.T) {
 		require.Equal(t, shard.evaluator.lastVersion, shard.state.lastVersion)
 		require.Equal(t, fmt.Sprint(shard.evaluator.time), fmt.Sprint(shard.state.time))
 	})
+}
+
+// Any attempt of a call may arrive at any later time, from a client whose cluster time is wrong.
+func TestRetryDeadline_AppliesACallAtMostOnceUnderAnyDelaysAndSteps(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shard := newTimedShard(t)
+		shard.applyPayment("first", 1)
+		durations := rapid.SampledFrom([]uint64{1, 5000, 20_000, hourMs, 24 * hourMs})
+		var call *onelogv1.Request
+		var counter int64
+		sendAttempt := func(t *rapid.T) {
+			if response := shard.executeRequest(call); response.Error == nil {
+				counter = cmp.Or(counter, response.Results[0].Counter)
+				require.Equal(t, counter, response.Results[0].Counter)
+			}
+			shard.sealEntry()
+		}
+		startCall := func(t *rapid.T) {
+			call, counter = buildIncrement(0, 0, 0), 0
+			call.Session, call.Idempotency = nil, &onelogv1.Idempotency{Key: fmt.Append(nil, len(shard.log)), RetentionMs: durations.Draw(t, "retention")}
+			call.RetryDeadlineMs, call.RetryTimeEpoch = shard.now+durations.Draw(t, "retry duration"), shard.evaluator.getTimeEpoch()
+			sendAttempt(t)
+		}
+		startCall(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"call":    startCall,
+			"attempt": sendAttempt,
+			"wait":    func(t *rapid.T) { shard.now += durations.Draw(t, "duration") },
+			"step": func(t *rapid.T) {
+				shard.stepClock(int64(durations.Draw(t, "step")) * rapid.Int64Range(-1, 1).Draw(t, "sign"))
+				shard.executeRequest(buildPut("time", nil, 0))
+				shard.sealEntry()
+			},
+			"flush":   func(*rapid.T) { shard.applyAll(); shard.advanceFlush() },
+			"restart": func(*rapid.T) { shard.restartShard() },
+		})
+	})
+}
+
+func TestRetryDeadline_RefusesAnAttemptFromBeforeARewindThatTimeHasPassed(t *testing.T) {
+	shard := newTimedShard(t)
+	call := buildIncrement(0, 0, 0)
+	call.Session, call.Idempotency, call.RetryDeadlineMs = nil, &onelogv1.Idempotency{Key: []byte("call"), RetentionMs: 1}, shard.now+5000
+	require.Nil(t, shard.executeRequest(call).Error)
+	shard.applyAll()
+	shard.stepClock(-20_000)
+	for _, waitMs := range []uint64{0, 21_000} {
+		shard.now += waitMs
+		shard.executeRequest(buildPut("time", nil, 0))
+		shard.applyAll()
+	}
+	shard.advanceFlush()
+	shard.advanceFlush()
+	shard.restartShard()
+	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, shard.executeRequest(call).GetError().GetCode())
 }
 
 func TestIdempotency_ExpiresAfterItsRetentionInMeasuredTime(t *testing.T) {

@@ -19,10 +19,11 @@ const (
 	// MinSessionLifetime is the time for which a session write is retried, unless its
 	// context's deadline is later. sessionMargin covers the error of cluster time.
 	MinSessionLifetime = 2 * time.Minute
-	maxSessionLifetime = request.MaxSessionLifetime - 5*time.Minute
 	sessionMargin      = 10 * time.Second
 	// maxSessionSize bounds the encoded session field of a request.
 	maxSessionSize = 55
+	// maxRetryDeadlineSize bounds the encoded retry deadline and its epoch.
+	maxRetryDeadlineSize = 22
 	// callOverhead estimates the memory of a call apart from its encoded request.
 	callOverhead = 512
 
@@ -51,7 +52,7 @@ type call struct {
 	callerID uint64
 	// encoded is the request with its identity. It is constant during an attempt.
 	encoded []byte
-	// requestSize is the part of encoded that precedes the router's session.
+	// requestSize is the part of encoded that precedes the router's session or retry deadline.
 	requestSize int
 
 	// state is twice the number of the current attempt, plus 1 once it is sent.
@@ -73,6 +74,8 @@ type call struct {
 	// response is the latest refusal, and finally the result.
 	response                                  *onelogv1.Response
 	failureCount, overloadCount, renewalCount int32
+	// retryDurationMs is 0 unless the router supplies the retry deadline.
+	retryDurationMs uint32
 
 	slot                    uint16
 	isRead, acceptsFollower bool
@@ -113,8 +116,11 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 	size := message.SizeVT()
 	capacity := size
 	if !c.isRepeatable && !r.config.IsForwarder {
-		c.isRepeatable, c.expiresAt = true, now+min(max(c.deadline-now, MinSessionLifetime), maxSessionLifetime)
+		c.isRepeatable, c.expiresAt = true, now+min(max(c.deadline-now, MinSessionLifetime), request.MaxRetryDuration)
 		capacity += maxSessionSize
+	} else if !r.config.IsForwarder && request.NeedsRetryDeadline(message) {
+		c.retryDurationMs = request.GetRetryDurationMs(message.Idempotency)
+		capacity += maxRetryDeadlineSize
 	}
 	c.encoded, c.requestSize = make([]byte, size, capacity), size
 	// Marshaling into a buffer of the right size cannot fail.

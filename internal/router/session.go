@@ -3,11 +3,10 @@ package router
 import (
 	"time"
 
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
-
-// maxRenewalCount bounds the sessions of one call while cluster time steps.
-const maxRenewalCount = 3
 
 // newSession returns the identity of a call. clusterStartMs is the cluster time at Router.startTime.
 func (s *shard) newSession(c *call, clusterStartMs int64) *onelogv1.Session {
@@ -20,17 +19,27 @@ func (s *shard) newSession(c *call, clusterStartMs int64) *onelogv1.Session {
 	}
 }
 
-// renewSession repeats a call with an expiry from the shard's own time, after cluster
-// time has stepped. That is safe only if no earlier attempt may have taken effect,
+// appendExpiry completes the encoded request with what makes a shard refuse its late attempts.
+func (s *shard) appendExpiry(c *call, clusterStartMs int64, now time.Duration) {
+	if c.expiresAt != 0 {
+		c.appendSession(s.newSession(c, clusterStartMs))
+	} else if c.retryDurationMs != 0 {
+		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryDeadlineField, uint64(max(clusterStartMs+now.Milliseconds(), 0))+uint64(c.retryDurationMs))
+		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryTimeEpochField, s.timeEpoch)
+	}
+}
+
+// renewExpiry repeats a call with an expiry from the shard's own time, after an outage or
+// a step of cluster time. That is safe only if no earlier attempt may have taken effect,
 // because the shard may have dropped its result.
-func (s *shard) renewSession(c *call, shardTime *onelogv1.ShardTime, now time.Duration) (isRenewed bool) {
-	if shardTime == nil || c.expiresAt == 0 || c.isUnknown || c.renewalCount == maxRenewalCount {
+func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Duration) (isRenewed bool) {
+	if shardTime == nil || c.expiresAt == 0 && c.retryDurationMs == 0 || c.isUnknown || c.renewalCount == request.MaxRenewalCount {
 		return false
 	}
 	c.renewalCount++
 	s.timeEpoch = max(s.timeEpoch, shardTime.Epoch)
 	c.encoded = c.encoded[:c.requestSize]
-	c.appendSession(s.newSession(c, int64(shardTime.TimeMs)-now.Milliseconds()))
+	s.appendExpiry(c, int64(shardTime.TimeMs)-now.Milliseconds(), now)
 	s.dispatchCall(c, now)
 	return true
 }

@@ -85,8 +85,8 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	}
 	if c.expiresAt != 0 {
 		s.nextSequence++
-		c.appendSession(s.newSession(c, r.clusterStartMs.Load()))
 	}
+	s.appendExpiry(c, r.clusterStartMs.Load(), now)
 	if !s.isActive {
 		s.isActive = true
 		s.readLimiter.startWindow(now)
@@ -229,11 +229,11 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, now time.Duration) bool {
 	r := s.router
 	if !request.IsTransient(response) {
-		// Either can mean that the session's expiry was based on a wrong cluster time.
+		// Either can mean that the session's expiry or the retry deadline was based on a wrong cluster time.
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
 		}
-		return s.renewSession(c, response.GetError().GetShardTime(), now)
+		return s.renewExpiry(c, response.GetError().GetShardTime(), now)
 	}
 	if response.Outcome != request.NotApplied && !c.isRead {
 		c.isUnknown = true

@@ -20,6 +20,8 @@ const (
 	requestOperationsField      protowire.Number = 2
 	RequestSessionField         protowire.Number = 4
 	RequestTimeoutField         protowire.Number = 9
+	RequestRetryDeadlineField   protowire.Number = 10
+	RequestRetryTimeEpochField  protowire.Number = 11
 	transactOperationsField     protowire.Number = 1
 )
 

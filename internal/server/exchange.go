@@ -41,6 +41,7 @@ type exchange struct {
 	clientLimit uint32
 	// isUnknown is set once an earlier attempt of a write may have taken effect.
 	isProbe, isForwarded, isUnknown bool
+	retryDeadline
 }
 
 // getRemainingTime is for a request that has a timeout. The extra millisecond covers the rounding of sent_at_ms.
@@ -64,6 +65,8 @@ func (e *exchange) Reply(response *onelogv1.Response) {
 	}
 	isUnknown := e.isUnknown || response.Outcome == request.Unknown && !request.IsRead(e.message)
 	switch requiredSize := response.Error.RequiredResultSize; {
+	case !e.isUnknown && e.renewDeadline(e.message, response):
+		e.startAttempt()
 	case requiredSize != 0 && (e.clientLimit == 0 || requiredSize <= e.clientLimit):
 		e.isUnknown = isUnknown
 		e.awaitMemory(int(requiredSize))

@@ -179,9 +179,19 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 	defer s.unaryCount.Add(-1)
 	l := getLease(ctx)
 	defer l.releaseResults()
+	var deadline retryDeadline
+	deadline.initializeDeadline(message, s.config.Node)
 	response := s.attemptRequest(ctx, l, view, shard, message)
-	for response.Error.GetRequiredResultSize() != 0 {
-		size := int(response.Error.RequiredResultSize)
+	for {
+		if deadline.renewDeadline(message, response) {
+			message.MaxResultSize = 0
+			response = s.attemptRequest(ctx, l, view, shard, message)
+			continue
+		}
+		size := int(response.Error.GetRequiredResultSize())
+		if size == 0 {
+			return response
+		}
 		l.releaseResults()
 		if err := acquireBytes(ctx, l.account, request.GetResultCharge(size)); err != nil {
 			return mergeResponses(message, response, request.NewRefusal(0, newMemoryError(err)))
@@ -189,7 +199,6 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 		l.size, message.MaxResultSize = size, 0
 		response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message))
 	}
-	return response
 }
 
 // attemptRequest tries the local node and then the leader.

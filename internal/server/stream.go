@@ -169,7 +169,9 @@ func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure 
 	if r.requestCount++; r.requestCount%samplingInterval == 0 {
 		e.startTime = now
 	}
-	e.shard, failure = r.caller.admitRequest(e.batch.view, e.message)
+	if e.shard, failure = r.caller.admitRequest(e.batch.view, e.message); failure == nil {
+		e.initializeDeadline(e.message, r.server.config.Node)
+	}
 	return failure
 }
 

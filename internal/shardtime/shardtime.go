@@ -18,11 +18,13 @@ type Time struct {
 	RetentionLag int64
 	// Rewinds is immutable, and ordered by descending time, all above Deadline.
 	Rewinds []*nodev1.Rewind
+	// RewindBound is immutable, and nil before the first rewind. It has the highest time and version of any.
+	RewindBound *nodev1.Rewind
 }
 
 // FromState returns the time of state, which may be nil.
 func FromState(state *nodev1.AppliedState) Time {
-	return Time{Deadline: state.GetShardTimeMs(), RetentionLag: state.GetRetentionLagMs(), Rewinds: state.GetRewinds()}
+	return Time{Deadline: state.GetShardTimeMs(), RetentionLag: state.GetRetentionLagMs(), Rewinds: state.GetRewinds(), RewindBound: state.GetRewindBound()}
 }
 
 // GetRetention returns the retention time, by which idempotency records
@@ -56,6 +58,7 @@ func (t *Time) HasExpired(kind keyspace.Kind, record keyspace.Record) bool {
 func (t *Time) SetDeadline(deadline, lastVersion uint64) {
 	if deadline < t.Deadline {
 		t.Rewinds = append(slices.Clip(t.Rewinds), &nodev1.Rewind{TimeMs: t.Deadline, LastVersion: lastVersion})
+		t.RewindBound = &nodev1.Rewind{TimeMs: max(t.Deadline, t.RewindBound.GetTimeMs()), LastVersion: lastVersion}
 	}
 	for len(t.Rewinds) > 0 && t.Rewinds[len(t.Rewinds)-1].TimeMs <= deadline {
 		t.Rewinds = t.Rewinds[:len(t.Rewinds)-1]

@@ -84,6 +84,8 @@ func Write(ctx context.Context, version uint32, state *nodev1.AppliedState, view
 // ComputeChecksum returns a checksum of what Write would send. It is equal on
 // equal replicas, whatever they have flushed, compacted or reclaimed.
 func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter) (*nodev1.Checksum, error) {
+	state = state.CloneVT()
+	state.RewindBound = nil
 	// A constant version keeps replicas equal while their topologies differ.
 	return writeChunks(ctx, 1, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
 }

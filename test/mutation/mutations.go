@@ -337,6 +337,11 @@ var mutations = append([]mutation{
 		tests:        []testName{believedStepTest},
 	},
 	{
+		name:         "retry_outlasts_retention",
+		replacements: []replacement{{"internal/kv/time.go", "message.RetryDeadlineMs == 0", "true"}},
+		tests:        []testName{nameSimulationTest("TestRetry_AfterTheRetentionAppliesNoWriteAgain")},
+	},
+	{
 		name:         "evaluate_without_result_memory",
 		replacements: []replacement{{"internal/kv/task.go", " && task.reserveResults(task.estimateResults(scratch.records), 0)", ""}},
 		tests:        []testName{{"internal/kv", "TestTask_HasNoEffectWithoutMemoryForItsResults"}},

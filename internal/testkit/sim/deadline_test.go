@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,8 +14,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -124,34 +128,54 @@ func TestNewClient_ConnectsAndWritesThroughAnOutageOfAllNodes(t *testing.T) {
 // The calls go to each node in turn, so they reach the leader both directly and through a forwarder.
 func TestUnaryAndHTTPWrites_AreRetriedUntilTheirDeadlineThroughADiskStall(t *testing.T) {
 	requireIncrementsDuringOutage(t, "disk_stall", 20*time.Second, 100*time.Millisecond, func(s *simulation) incrementer {
-		caller := s.fabric.Start("caller")
-		transport := &http.Transport{
-			DisableKeepAlives: true,
-			DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return caller.Dial(ctx, address) },
-		}
-		return func(ctx context.Context, key []byte, index int) error {
-			machine, idempotencyKey := s.nodes[index%len(s.nodes)], strconv.Itoa(index)
-			if index%2 == 0 {
-				_, err := onelogv1.NewKVClient(machine.connection).Increment(ctx, &onelogv1.IncrementRequest{
-					Key: key, Delta: 1, Idempotency: &onelogv1.Idempotency{Key: []byte(idempotencyKey)},
-				})
-				return err
-			}
-			address := fmt.Sprintf("http://%s:%s/v1/increment/%s?timeout=%v", machine.host, httpPort, key, callerTimeout)
-			post, err := http.NewRequestWithContext(ctx, http.MethodPost, address, strings.NewReader(`{"delta": 1}`))
-			if err != nil {
-				return err
-			}
-			post.Header.Set("Idempotency-Key", idempotencyKey)
-			response, err := transport.RoundTrip(post)
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			if body, err := io.ReadAll(response.Body); err != nil || response.StatusCode != http.StatusOK {
-				return fmt.Errorf("status %s, body %s, read error %v", response.Status, body, err) //nolint:errorlint // err may be nil.
-			}
-			return nil
-		}
+		interfaces := []incrementer{s.newUnaryIncrementer(request.DefaultRetention), s.newHTTPIncrementer(request.DefaultRetention)}
+		return func(ctx context.Context, key []byte, index int) error { return interfaces[index%2](ctx, key, index) }
 	})
+}
+
+func newIdempotency(index int, retention time.Duration) *onelogv1.Idempotency {
+	return &onelogv1.Idempotency{Key: []byte(strconv.Itoa(index)), RetentionMs: uint64(retention.Milliseconds())}
+}
+
+// newUnaryIncrementer calls the node that index selects, with index as the idempotency key.
+func (s *simulation) newUnaryIncrementer(retention time.Duration) incrementer {
+	return func(ctx context.Context, key []byte, index int) error {
+		_, err := onelogv1.NewKVClient(s.nodes[index%len(s.nodes)].connection).Increment(ctx, &onelogv1.IncrementRequest{
+			Key: key, Delta: 1, Idempotency: newIdempotency(index, retention),
+		})
+		if status.Code(err) == codes.Unknown {
+			return errors.Join(client.ErrUnknown, err)
+		}
+		return err
+	}
+}
+
+// newHTTPIncrementer is newUnaryIncrementer for HTTP.
+func (s *simulation) newHTTPIncrementer(retention time.Duration) incrementer {
+	caller := s.fabric.Start("caller")
+	transport := &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return caller.Dial(ctx, address) },
+	}
+	return func(ctx context.Context, key []byte, index int) error {
+		address := fmt.Sprintf("http://%s:%s/v1/increment/%s?timeout=%v", s.nodes[index%len(s.nodes)].host, httpPort, key, callerTimeout)
+		post, err := http.NewRequestWithContext(ctx, http.MethodPost, address, strings.NewReader(`{"delta": 1}`))
+		if err != nil {
+			return err
+		}
+		post.Header.Set("Idempotency-Key", strconv.Itoa(index))
+		post.Header.Set("Idempotency-Retention", retention.String())
+		response, err := transport.RoundTrip(post)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && response.StatusCode == http.StatusGatewayTimeout {
+			return fmt.Errorf("%w: %s", client.ErrUnknown, body)
+		} else if err != nil || response.StatusCode != http.StatusOK {
+			return fmt.Errorf("status %s, body %s, read error %v", response.Status, body, err) //nolint:errorlint // err may be nil.
+		}
+		return nil
+	}
 }

@@ -748,7 +748,7 @@ func (x *Session) GetTimeEpoch() uint64 {
 	return 0
 }
 
-// ShardTime is what a client needs to build a session that a shard accepts.
+// ShardTime is what a client needs to build a session or a retry deadline that a shard accepts.
 type ShardTime struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unix milliseconds.
@@ -981,9 +981,16 @@ type Request struct {
 	MaxResultSize uint32 `protobuf:"varint,8,opt,name=max_result_size,json=maxResultSize,proto3" json:"max_result_size,omitempty"`
 	// Stream only. If not 0, the caller waits this long from when it sends the batch.
 	// A request that has not started by then is refused with REFUSAL_REASON_ABANDONED.
-	TimeoutMs     uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Stream only, with idempotency: Unix milliseconds of cluster time, equal in every
+	// attempt of one call, at most one hour ahead. The result is kept until then, also if
+	// the retention is shorter, and a later attempt that finds no result is refused. If
+	// it is 0, the receiving node sets it for its own attempts.
+	RetryDeadlineMs uint64 `protobuf:"varint,10,opt,name=retry_deadline_ms,json=retryDeadlineMs,proto3" json:"retry_deadline_ms,omitempty"`
+	// With retry_deadline_ms: as Session.time_epoch.
+	RetryTimeEpoch uint64 `protobuf:"varint,11,opt,name=retry_time_epoch,json=retryTimeEpoch,proto3" json:"retry_time_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1079,6 +1086,20 @@ func (x *Request) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetRetryDeadlineMs() uint64 {
+	if x != nil {
+		return x.RetryDeadlineMs
+	}
+	return 0
+}
+
+func (x *Request) GetRetryTimeEpoch() uint64 {
+	if x != nil {
+		return x.RetryTimeEpoch
+	}
+	return 0
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=onelog.v1.ErrorCode" json:"code,omitempty"`
@@ -1087,9 +1108,9 @@ type Error struct {
 	LeaderNodeId uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// With ERROR_CODE_RESULT_LIMIT: a higher max_result_size, which is likely to suffice.
 	RequiredResultSize uint32 `protobuf:"varint,4,opt,name=required_result_size,json=requiredResultSize,proto3" json:"required_result_size,omitempty"`
-	// Set if this attempt changed nothing because of its session's expiry. Unless
-	// an earlier attempt had an unknown outcome, the write may be sent again with a
-	// new expires_at_ms and time_epoch.
+	// Set if this attempt changed nothing because of its session's expiry or its retry
+	// deadline. Unless an earlier attempt had an unknown outcome, the write may be sent
+	// again with a new expiry or deadline, and this epoch.
 	ShardTime *ShardTime `protobuf:"bytes,5,opt,name=shard_time,json=shardTime,proto3" json:"shard_time,omitempty"`
 	// With ERROR_CODE_OVERLOADED and ERROR_CODE_UNAVAILABLE. With ERROR_CODE_TIMEOUT,
 	// the reason of the last failed attempt, if it had one.
@@ -2258,7 +2279,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vallow_empty\x18\x05 \x01(\bR\n" +
-	"allowEmpty\"\x8a\x03\n" +
+	"allowEmpty\"\xe0\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -2271,7 +2292,10 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0eprobe_shard_id\x18\a \x01(\rR\fprobeShardId\x12&\n" +
 	"\x0fmax_result_size\x18\b \x01(\rR\rmaxResultSize\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"\x8a\x02\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12*\n" +
+	"\x11retry_deadline_ms\x18\n" +
+	" \x01(\x04R\x0fretryDeadlineMs\x12(\n" +
+	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\"\x8a\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.onelog.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +

@@ -205,6 +205,8 @@ func (m *Request) CloneVT() *Request {
 	r.ProbeShardId = m.ProbeShardId
 	r.MaxResultSize = m.MaxResultSize
 	r.TimeoutMs = m.TimeoutMs
+	r.RetryDeadlineMs = m.RetryDeadlineMs
+	r.RetryTimeEpoch = m.RetryTimeEpoch
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -886,6 +888,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.TimeoutMs != that.TimeoutMs {
+		return false
+	}
+	if this.RetryDeadlineMs != that.RetryDeadlineMs {
+		return false
+	}
+	if this.RetryTimeEpoch != that.RetryTimeEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1895,6 +1903,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryTimeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryTimeEpoch))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RetryDeadlineMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDeadlineMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
@@ -3191,6 +3209,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
+	if m.RetryDeadlineMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryDeadlineMs))
+	}
+	if m.RetryTimeEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryTimeEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4964,6 +4988,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDeadlineMs", wireType)
+			}
+			m.RetryDeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDeadlineMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryTimeEpoch", wireType)
+			}
+			m.RetryTimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryTimeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8903,6 +8965,44 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDeadlineMs", wireType)
+			}
+			m.RetryDeadlineMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDeadlineMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryTimeEpoch", wireType)
+			}
+			m.RetryTimeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryTimeEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -730,7 +730,10 @@ type AppliedState struct {
 	// records expire. Format version 2.
 	RetentionLagMs int64 `protobuf:"zigzag64,10,opt,name=retention_lag_ms,json=retentionLagMs,proto3" json:"retention_lag_ms,omitempty"`
 	// Ordered by descending time_ms, all above shard_time_ms. Format version 2.
-	Rewinds       []*Rewind `protobuf:"bytes,11,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
+	Rewinds []*Rewind `protobuf:"bytes,11,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
+	// The highest time_ms and last_version of all rewinds, including those that have
+	// left the list. Releases that lack the field ignore it, so no checksum of replicas covers it.
+	RewindBound   *Rewind `protobuf:"bytes,12,opt,name=rewind_bound,json=rewindBound,proto3" json:"rewind_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +841,13 @@ func (x *AppliedState) GetRetentionLagMs() int64 {
 func (x *AppliedState) GetRewinds() []*Rewind {
 	if x != nil {
 		return x.Rewinds
+	}
+	return nil
+}
+
+func (x *AppliedState) GetRewindBound() *Rewind {
+	if x != nil {
+		return x.RewindBound
 	}
 	return nil
 }
@@ -2526,7 +2536,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
-	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xaa\x03\n" +
+	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xe5\x03\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -2542,7 +2552,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fimport_fence\x18\t \x01(\v2\x1b.onelog.node.v1.ImportFenceR\vimportFence\x12(\n" +
 	"\x10retention_lag_ms\x18\n" +
 	" \x01(\x12R\x0eretentionLagMs\x120\n" +
-	"\arewinds\x18\v \x03(\v2\x16.onelog.node.v1.RewindR\arewinds\"D\n" +
+	"\arewinds\x18\v \x03(\v2\x16.onelog.node.v1.RewindR\arewinds\x129\n" +
+	"\frewind_bound\x18\f \x01(\v2\x16.onelog.node.v1.RewindR\vrewindBound\"D\n" +
 	"\x06Rewind\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"D\n" +
@@ -2786,57 +2797,58 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	9,  // 5: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
 	12, // 6: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
 	11, // 7: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	9,  // 8: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 9: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 10: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	15, // 11: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	32, // 12: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	17, // 13: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	6,  // 14: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 15: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	9,  // 16: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	8,  // 17: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	25, // 18: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	10, // 19: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	14, // 20: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	18, // 21: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	18, // 22: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	6,  // 23: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 24: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	19, // 25: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	20, // 26: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	21, // 27: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	22, // 28: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	23, // 29: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	29, // 30: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	27, // 31: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	27, // 32: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	24, // 33: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	24, // 34: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	30, // 35: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 36: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	16, // 37: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 38: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 39: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 40: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	6,  // 41: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	9,  // 42: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 43: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 44: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 45: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 46: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	26, // 47: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	29, // 48: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	28, // 49: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	29, // 50: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	31, // 51: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	31, // 52: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 53: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	37, // [37:54] is the sub-list for method output_type
-	20, // [20:37] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 8: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	9,  // 9: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 10: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 11: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	15, // 12: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	32, // 13: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	17, // 14: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	6,  // 15: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 16: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	9,  // 17: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	8,  // 18: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	25, // 19: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	10, // 20: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	14, // 21: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	18, // 22: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	18, // 23: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	6,  // 24: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 25: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	19, // 26: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	20, // 27: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	21, // 28: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	22, // 29: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	23, // 30: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	29, // 31: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	27, // 32: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	27, // 33: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	24, // 34: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	24, // 35: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	30, // 36: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 37: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	16, // 38: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 39: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 40: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 41: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	6,  // 42: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	9,  // 43: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 44: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 45: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 46: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 47: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	26, // 48: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	29, // 49: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	28, // 50: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	29, // 51: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	31, // 52: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	31, // 53: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 54: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	38, // [38:55] is the sub-list for method output_type
+	21, // [21:38] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }

@@ -212,6 +212,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.Erased = m.Erased
 	r.ImportFence = m.ImportFence.CloneVT()
 	r.RetentionLagMs = m.RetentionLagMs
+	r.RewindBound = m.RewindBound.CloneVT()
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1032,6 +1033,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 				return false
 			}
 		}
+	}
+	if !this.RewindBound.EqualVT(that.RewindBound) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2240,6 +2244,16 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RewindBound != nil {
+		size, err := m.RewindBound.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
 	}
 	if len(m.Rewinds) > 0 {
 		for iNdEx := len(m.Rewinds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3988,6 +4002,10 @@ func (m *AppliedState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RewindBound != nil {
+		l = m.RewindBound.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6040,6 +6058,42 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Rewinds = append(m.Rewinds, &Rewind{})
 			if err := m.Rewinds[len(m.Rewinds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindBound", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RewindBound == nil {
+				m.RewindBound = &Rewind{}
+			}
+			if err := m.RewindBound.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11042,6 +11096,42 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Rewinds = append(m.Rewinds, &Rewind{})
 			if err := m.Rewinds[len(m.Rewinds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewindBound", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RewindBound == nil {
+				m.RewindBound = &Rewind{}
+			}
+			if err := m.RewindBound.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
