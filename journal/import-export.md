@@ -33,15 +33,41 @@ The first imported record sets the fence to the shard's counter, and an absent k
 
 What remains is an input that lists a key again after its first record has expired. Detecting that needs the tombstones.
 
-For the source's keys, `export` writes a `version_counter` line, which `import` sends to every shard, since the shard count may differ. It is rounded up to a multiple of 2^40 with at least that margin, which covers writes after the export, and lets the first shard's line serve for all. A last line was the first idea, but records that get new versions need the counter before them. Versions in an imported cluster take 6 bytes instead of about 4.
+For the source's keys, `export` writes a `version_counter` line, which `import` sends to every shard, since the shard count may differ. It is rounded up to a multiple of 2^40 with at least that margin, which covers writes after the export, and lets the first shard's line serve for all. A last line was the first idea, but records that get new versions need the counter before them.
+
+That counter was equal in every import of one file, so two successive clusters both gave their first write the version 2199023255553. `import` now adds the Unix time in microseconds. A restore adds only the backup's age, but released exports have no time. The larger of the counter and the time would not grow with each generation, but fails for the export of an imported cluster, whose counter is 25 days ahead of the clock. The sum allows about 2,500 generations of export and import, and versions take 8 bytes instead of about 4.
 
 The test of resumption imported version 1 into shards under load and expected it back, which is the unsafe case. It now imports a version above those shards' counters.
 
 ## Order
 
-The client retries requests independently, so two puts of one key can swap. 64 lanes each own a slot range, keep one batch in flight, and drop all but the last line of a key within a batch. Slot ranges were preferred to a hash of the key, which was not built, because a lane's batch then goes to few shards and makes large log entries.
+The client retries requests independently, so two puts of one key can swap. 64 lanes each own some shards, keep one batch in flight, and drop all but the last line of a key within a batch. Shards were preferred to a hash of the key, which was not built, because a lane's batch then goes to few shards and makes large log entries.
 
 A checkpoint holds the length and a checksum of the durable prefix. A resume reads the prefix again instead of seeking. That works for pipes, and detects a replaced file.
+
+## Resuming without a second write
+
+The checkpoint was saved once per second, after the writes. A balance that was imported as 100 and raised to 125 after a kill was 100 again after the resume. No file on the client can know which of the writes in flight were applied, so the shard must.
+
+| Option | Result |
+|---|---|
+| Write only if the key's version is below the shard's counter at the start | Rejected: a deleted or expired key has no version, and would return. |
+| Resume the client's session, or give each line an idempotency key | Rejected: both expire, and a key per line doubles the data. |
+| One highest line number per shard | Rejected: retries reorder the writes of a batch, so it needs one write in flight per shard. |
+| One atomic request per batch | Not built: validation, routing and authorization all assume one partition key per request. |
+| One record per import and shard, with the batch and a bitmap of its writes | Chosen. |
+
+The record is in the entry of each write, so it survives what the write survives. It replaces the session's stored response. Lanes used to own slot ranges, which would need a record per lane and shard; they now own whole shards, so a cluster with fewer than 64 shards uses fewer lanes. A finished import gives its records an expiry, since a deletion would let a delayed attempt through. An abandoned one leaves a record of at most 300 bytes per shard.
+
+A position must name the same line in every run. The checkpoint therefore became a write-ahead record: it stores each chunk's end and checksum before the chunk is sent, and a resumed run cuts the same chunks and compares them first. Without that, a line that was edited after the kill would be skipped as written. A chunk ends before an invalid line, so that line can still be corrected. The timer for saving is gone.
+
+A leader of format version 2 ignores the position. Imports into such a cluster still run, but refuse to repeat a chunk.
+
+The cost was measured with 1,000,000 plain lines, 5 nodes and 64 shards, alternately, at a load average of 27 to 38 on 32 cores. Before: 289,000; 393,000; 295,000; 296,000; 432,000; 511,000 records/s. After: 373,000; 329,000; 218,000; 280,000; 415,000; 393,000. The new code was slower in five of six pairs, by 4 to 26%, which the noise does not resolve. In the last three pairs, the user CPU time of all processes rose by 3 to 6%.
+
+## Incomplete exports
+
+A prefix of an export was a valid input. Requiring a last line from every input would refuse users' files and released exports, so a first line announces it. A record count or checksum in the last line was rejected, because filtering an export is a documented use. The lines are counted rather than matched in order, so sorted and concatenated exports work. Both carry `version_counter`, by which existing readers skip lines. The first is written before the command connects: otherwise an export that failed early would leave an empty input, which is valid.
 
 ## Overload that the commands cause themselves
 
@@ -71,4 +97,4 @@ Export of the same data took 1.0 to 1.6 s, and the sorted exports before and aft
 
 ## Decoder
 
-`encoding/json` replaces invalid UTF-8 and lone surrogates silently, matches field names in any case and accepts duplicates, each of which would change data. The `jsontext` tokenizer refuses them. Of 43 variants of a sample file, one ordinary form was refused, a space in place of the `T` of a timestamp, and is now accepted. 160,000 fuzz executions found nothing. A later run of 44 variants, with the `version_counter` line, found no misread either.
+`encoding/json` replaces invalid UTF-8 and lone surrogates silently, matches field names in any case and accepts duplicates, each of which would change data. The `jsontext` tokenizer refuses them. Of 43 variants of a sample file, one ordinary form was refused, a space in place of the `T` of a timestamp, and is now accepted. 160,000 fuzz executions found nothing. A later run of 44 variants, with the `version_counter` line, found no misread either, and neither did 43 variants each of an export with its first and last line and of a user's file. No variant of a truncated export was accepted, unless it had lost the `export` field or was empty.

@@ -26,17 +26,21 @@ A running cluster is not exported at one instant: stop writers for a consistent 
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		admin, err := connectAdmin(command, flags)
-		if err != nil {
-			return err
-		}
-		defer admin.Close()
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var summary bulk.ExportSummary
-		writeRecords := func(output io.Writer) (err error) {
+		writeRecords := func(output io.Writer) error {
+			exporter, err := bulk.BeginExport(output)
+			if err != nil {
+				return err
+			}
+			admin, err := connectAdmin(command, flags)
+			if err != nil {
+				return err
+			}
+			defer admin.Close()
 			progress := bulk.NewProgress(os.Stderr, int64(len(admin.GetTopology().Shards)-1), "shards")
 			defer progress.Close()
-			summary, err = bulk.Export(command.Context(), admin, output, func(doneCount, _ int) { progress.SetCount(int64(doneCount)) })
+			summary, err = exporter.Export(command.Context(), admin, func(doneCount, _ int) { progress.SetCount(int64(doneCount)) })
 			return err
 		}
 		if arguments[0] == standardStream {

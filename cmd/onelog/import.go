@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/backup/bulk"
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 func init() { rootCommand.AddCommand(newImportCommand()) }
@@ -27,6 +28,9 @@ type importCommand struct {
 	flags                     *clientFlags
 	inputPath, checkpointPath string
 	check, restart            bool
+	// checkpoint and checkpointLock are set once an import that can resume has started.
+	checkpoint     *bulk.Checkpoint
+	checkpointLock io.Closer
 }
 
 func newImportCommand() *cobra.Command {
@@ -40,7 +44,8 @@ func newImportCommand() *cobra.Command {
   {"key_base64": "/wA=", "value": "x", "expires_at": "2030-01-31T12:00:00Z"}
 
 Existing keys are overwritten, and the last line of a key wins. The import stops
-at the first invalid line. After a failure, repeat the command to resume.`,
+at the first invalid line. After a failure, repeat the command to resume: no
+record is written twice. An export that lacks its last line is an error.`,
 		Args: cobra.ExactArgs(1),
 	}}
 	c.flags = addAdminFlags(c.Command, transferTimeout)
@@ -68,10 +73,23 @@ func (c *importCommand) runImport() error {
 	}
 	startTime := time.Now()
 	summary, err := consume(file, size)
+	if c.checkpointLock != nil {
+		defer c.checkpointLock.Close()
+	}
 	if err != nil {
 		return err
 	}
-	duration := time.Since(startTime)
+	if err := c.printSummary(verb, summary, time.Since(startTime)); err != nil || c.checkpoint == nil {
+		return err
+	}
+	// This comes last: without the checkpoint, a repeat of the command writes every line again.
+	if err := c.checkpoint.Remove(); err != nil {
+		fmt.Fprintf(c.ErrOrStderr(), "onelog: the import is complete, but removing its checkpoint failed: %v\n", err)
+	}
+	return nil
+}
+
+func (c *importCommand) printSummary(verb string, summary bulk.ImportSummary, duration time.Duration) error {
 	if c.flags.json {
 		return printJSON(c.OutOrStdout(), struct {
 			bulk.ImportSummary
@@ -85,7 +103,7 @@ func (c *importCommand) runImport() error {
 	if summary.NewVersionCount > 0 {
 		message += fmt.Sprintf(" %d records got a new version, because their keys may have had the imported one in this cluster.", summary.NewVersionCount)
 	}
-	_, err = fmt.Fprintln(c.OutOrStdout(), message)
+	_, err := fmt.Fprintln(c.OutOrStdout(), message)
 	return err
 }
 
@@ -113,14 +131,8 @@ func (c *importCommand) validateRecords(input io.Reader, size int64) (bulk.Impor
 }
 
 func (c *importCommand) importWithProgress(input io.Reader, size int64, options bulk.ImportOptions) (bulk.ImportSummary, error) {
-	progress, savePosition := bulk.NewProgress(os.Stderr, size, "bytes"), options.OnProgress
-	options.OnProgress = func(position bulk.Position) error {
-		progress.SetCount(position.ByteCount)
-		if savePosition == nil {
-			return nil
-		}
-		return savePosition(position)
-	}
+	progress := bulk.NewProgress(os.Stderr, size, "bytes")
+	options.OnProgress = func(position bulk.Position) { progress.SetCount(position.ByteCount) }
 	summary, err := bulk.Import(c.Context(), input, options)
 	progress.Close()
 	if err != nil && c.Context().Err() != nil {
@@ -150,44 +162,50 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 		return bulk.ImportSummary{}, err
 	}
 	defer store.Close()
-	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), ID: bulk.NewImportID(), Timeout: c.flags.retryTimeout}
+	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), Timeout: c.flags.retryTimeout}
 	if size < 0 && c.checkpointPath == "" {
 		return c.importWithProgress(input, size, options)
 	}
 
-	checkpoint, err := c.openCheckpoint(routing.ClusterId)
-	if err != nil {
-		return bulk.ImportSummary{}, fmt.Errorf("%w (see --checkpoint and --restart)", err)
+	if err := c.openCheckpoint(routing); err != nil {
+		return bulk.ImportSummary{}, err
 	}
-	if lineCount := checkpoint.GetPosition().LineCount; lineCount > 0 {
+	if lineCount := c.checkpoint.GetPosition().LineCount; lineCount > 0 {
 		fmt.Fprintf(c.ErrOrStderr(), "Resuming after line %d.\n", lineCount)
 	}
-	options.ID, options.Start, options.OnProgress = checkpoint.GetImportID(), checkpoint.GetPosition(), checkpoint.Advance
+	options.Checkpoint = c.checkpoint
 	summary, err := c.importWithProgress(input, size, options)
 	if err == nil {
-		return summary, checkpoint.Remove()
+		return summary, nil
 	}
-	// A checkpoint without progress still holds the import's ID.
-	lineCount := checkpoint.GetPosition().LineCount
-	if saveError := checkpoint.Save(); saveError != nil || lineCount == 0 || errors.Is(err, bulk.ErrInputChanged) {
+	lineCount := c.checkpoint.GetPosition().LineCount
+	if saveError := c.checkpoint.Save(); saveError != nil || lineCount == 0 || errors.Is(err, bulk.ErrInputChanged) {
 		return summary, errors.Join(err, saveError)
 	}
 	return summary, fmt.Errorf("%w\nThe same command resumes after line %d", err, lineCount)
 }
 
 // openCheckpoint keeps the default file out of the input's directory, which may be read-only.
-func (c *importCommand) openCheckpoint(clusterID uint64) (*bulk.Checkpoint, error) {
+func (c *importCommand) openCheckpoint(routing *onelogv1.Routing) error {
 	fs, path := disk.NewOS(), c.checkpointPath
 	if path == "" {
 		cacheDirectory, cacheError := os.UserCacheDir()
 		inputPath, pathError := filepath.Abs(c.inputPath)
 		if err := errors.Join(cacheError, pathError); err != nil {
-			return nil, err
+			return fmt.Errorf("%w (see --checkpoint)", err)
 		}
-		path = filepath.Join(cacheDirectory, "onelog", fmt.Sprintf("import-%016x-%016x", clusterID, xxhash.Sum64String(inputPath)))
+		path = filepath.Join(cacheDirectory, "onelog", fmt.Sprintf("import-%016x-%016x", routing.ClusterId, xxhash.Sum64String(inputPath)))
 		if err := disk.MakeDirectory(fs, filepath.Dir(path)); err != nil {
-			return nil, err
+			return fmt.Errorf("%w (see --checkpoint)", err)
 		}
 	}
-	return bulk.OpenCheckpoint(fs, path, clusterID, c.restart)
+	lock, err := disk.AcquireTemporaryLock(path + disk.LockSuffix)
+	if err != nil {
+		return fmt.Errorf("%w (see --checkpoint)", err)
+	}
+	c.checkpointLock = lock
+	if c.checkpoint, err = bulk.OpenCheckpoint(fs, path, routing, c.restart); err != nil {
+		return fmt.Errorf("%w (see --checkpoint and --restart)", err)
+	}
+	return nil
 }

@@ -57,7 +57,9 @@ func TestBackupAndExport_HaveEveryRecordOfAThrottledShard(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, manifest.Shards[0].RecordCount, uint64(len(acknowledgedKeys)))
 	var exported strings.Builder
-	_, err = bulk.Export(devtest.NewContext(t), admin, &exported, nil)
+	exporter, err := bulk.BeginExport(&exported)
+	require.NoError(t, err)
+	_, err = exporter.Export(devtest.NewContext(t), admin, nil)
 	require.NoError(t, err)
 	for _, key := range acknowledgedKeys {
 		require.True(t, strings.Contains(exported.String(), key), "the export lacks %s", key)

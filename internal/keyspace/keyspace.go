@@ -81,7 +81,7 @@ type Span struct {
 func GetSpan(shard, shardCount uint32) Span {
 	first, last := MetadataSlot, MetadataSlot
 	if shard != MetadataShard {
-		first, last = getFirstSlot(shard, shardCount), getFirstSlot(shard+1, shardCount)-1
+		first, last = GetFirstSlot(shard, shardCount), GetFirstSlot(shard+1, shardCount)-1
 	}
 	return Span{
 		Shard:    shard,
@@ -91,6 +91,7 @@ func GetSpan(shard, shardCount uint32) Span {
 	}
 }
 
-func getFirstSlot(shard, shardCount uint32) uint16 {
+// GetFirstSlot returns the lowest slot of a data shard.
+func GetFirstSlot(shard, shardCount uint32) uint16 {
 	return uint16(((shard-1)*uint32(MetadataSlot) + shardCount - 1) / shardCount)
 }

@@ -128,6 +128,8 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 	switch {
 	case task.hasIdempotencyKey():
 		return e.evaluateIdempotent(task, scratch)
+	case task.Request.ImportPosition != nil:
+		return e.evaluateAtImportPosition(task, scratch)
 	case task.isWrite && task.Request.Session != nil:
 		return e.evaluateInSession(task, scratch)
 	default:

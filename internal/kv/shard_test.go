@@ -82,7 +82,7 @@ func (s *testShard) GetFormatVersion() uint32 { return s.formatVersion }
 
 func newTask(request *onelogv1.Request) *Task {
 	task := &Task{}
-	task.Initialize(1, request)
+	task.Initialize(1, 1, request)
 	return task
 }
 

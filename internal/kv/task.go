@@ -15,11 +15,13 @@ import (
 type Task struct {
 	Request *onelogv1.Request
 	resultMemory
-	slot    uint16
-	isWrite bool
+	slot uint16
+	// importSlot holds the progress of imports, and is valid with an import position.
+	importSlot uint16
+	isWrite    bool
 
 	// lookups has one element per operation, then one for each form of the idempotency key,
-	// or one for the session record if that is needed.
+	// or one for an import's progress, or one for the session record if that is needed.
 	lookups []lookup
 	// inlineLookups backs lookups for the common single operation.
 	inlineLookups [1]lookup
@@ -42,8 +44,8 @@ type lookup struct {
 	record   []byte
 }
 
-// Initialize prepares a zero Task for a request to a shard.
-func (t *Task) Initialize(shard uint32, request *onelogv1.Request) {
+// Initialize prepares a zero Task for a request to one of shardCount data shards, or to the metadata group.
+func (t *Task) Initialize(shard, shardCount uint32, request *onelogv1.Request) {
 	t.Request = request
 	switch {
 	case shard == keyspace.MetadataShard:
@@ -62,6 +64,9 @@ func (t *Task) Initialize(shard uint32, request *onelogv1.Request) {
 		if len(request.Idempotency.AlternateKey) > 0 {
 			count++
 		}
+	} else if request.ImportPosition != nil {
+		count++
+		t.importSlot = keyspace.GetFirstSlot(shard, shardCount)
 	}
 	if t.lookups = t.inlineLookups[:]; count != 1 {
 		t.lookups = make([]lookup, count)
@@ -89,7 +94,9 @@ func (t *Task) hasIdempotencyKey() bool { return t.isWrite && t.Request.Idempote
 func (t *Task) appendKey(buffer []byte, index int) []byte {
 	operations := t.Request.Operations
 	var idempotencyKey []byte
-	if index == len(operations) && t.Request.Idempotency == nil {
+	if index == len(operations) && t.Request.ImportPosition != nil {
+		return t.appendImportProgressKey(buffer)
+	} else if index == len(operations) && t.Request.Idempotency == nil {
 		return t.appendSessionKey(buffer)
 	} else if index == len(operations) {
 		idempotencyKey = t.Request.Idempotency.Key

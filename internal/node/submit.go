@@ -63,7 +63,7 @@ func (n *Node) Submit(calls []Call) {
 	now := s.transport.GetElapsedMilli()
 	for index, call := range calls {
 		task := &tasks[index]
-		task.Initialize(call.Shard, call.Request)
+		task.Initialize(call.Shard, s.shardCount, call.Request)
 		task.SetAccount(call.Account, call.ReservedSize)
 		task.Shard, task.Sink, task.Size = call.Shard, call.Sink, taskOverhead
 		task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad

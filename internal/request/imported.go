@@ -10,8 +10,10 @@ import (
 const (
 	// MaxImportedVersion leaves a shard's version counter room to grow.
 	MaxImportedVersion = 1 << 62
-	// maxVersionCounter admits the counter of a shard that has imported MaxImportedVersion.
-	maxVersionCounter = 1 << 63
+	// MaxVersionCounter admits the counter of a shard that has imported MaxImportedVersion.
+	MaxVersionCounter = 1 << 63
+	// MaxImportBatchSize bounds ImportPosition.index. It keeps a batch well below the requests that one shard admits.
+	MaxImportBatchSize = 2048
 	// UnassignedVersion is beyond the reach of every version counter.
 	UnassignedVersion = 1<<64 - 1
 	// FingerprintSize is the length of the digest that precedes the response in an idempotency record.
@@ -24,10 +26,10 @@ const (
 func validateImported(request *onelogv1.Request) *onelogv1.Error {
 	operation := request.Operations[0]
 	switch version := operation.Imported.Version; {
-	case len(request.Operations) > 1 || operation.Type != Put || operation.Condition != onelogv1.Condition_CONDITION_NONE || request.Idempotency != nil:
+	case !isUnconditionalPut(request):
 		return newMisplacedImportError()
-	case operation.Imported.VersionCounter > maxVersionCounter:
-		return NewInvalidError("version_counter %d is outside the range 1 to %d", operation.Imported.VersionCounter, uint64(maxVersionCounter))
+	case operation.Imported.VersionCounter > MaxVersionCounter:
+		return NewInvalidError("version_counter %d is outside the range 1 to %d", operation.Imported.VersionCounter, uint64(MaxVersionCounter))
 	case operation.Imported.VersionCounter != 0:
 		if version != 0 || len(operation.Imported.IdempotencyKey) > 0 || len(operation.Value) > 0 {
 			return NewInvalidError("version_counter excludes version, idempotency_key and value")
@@ -46,6 +48,24 @@ func validateImported(request *onelogv1.Request) *onelogv1.Error {
 		return failure
 	}
 	return validateWrite(request)
+}
+
+func isUnconditionalPut(request *onelogv1.Request) bool {
+	return len(request.Operations) == 1 && request.Operations[0].GetType() == Put &&
+		request.Operations[0].Condition == onelogv1.Condition_CONDITION_NONE && request.Idempotency == nil
+}
+
+// validateImportPosition checks a request that has an import position.
+func validateImportPosition(request *onelogv1.Request) *onelogv1.Error {
+	switch position := request.ImportPosition; {
+	case !isUnconditionalPut(request):
+		return NewInvalidError("import_position applies only to a request with one unconditional put and no idempotency")
+	case position.ImportId == 0:
+		return NewInvalidError("import_position requires a nonzero import_id")
+	case position.Index >= MaxImportBatchSize:
+		return NewInvalidError("import_position index %d is outside the range 0 to %d", position.Index, MaxImportBatchSize-1)
+	}
+	return nil
 }
 
 func newMisplacedImportError() *onelogv1.Error {

@@ -47,7 +47,7 @@ func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) 
 	if failure != nil || HasIdentity(request) || IsRead(request) {
 		return slot, failure
 	}
-	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Condition != onelogv1.Condition_CONDITION_NONE {
+	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Condition != onelogv1.Condition_CONDITION_NONE || request.ImportPosition != nil {
 		return 0, NewMissingIdentityError()
 	}
 	return slot, nil
@@ -57,6 +57,11 @@ func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) 
 func ValidateContent(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
 	if request.GetProbeShardId() != 0 {
 		return 0, NewInvalidError("probe_shard_id applies only to a stream")
+	}
+	if request.GetImportPosition() != nil {
+		if failure = validateImportPosition(request); failure != nil {
+			return 0, failure
+		}
 	}
 	if request.GetScan() != nil {
 		return validateScan(request)

@@ -34,7 +34,13 @@ func TestValidate_AcceptsRequestAtEveryLimit(t *testing.T) {
 func TestValidate_RefusesFieldsThatDoNotFit(t *testing.T) {
 	session := &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: 1}
 	for message, modify := range map[string]func(*onelogv1.Request, *onelogv1.Operation){
-		"operation type 9":          func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type = 9 },
+		"operation type 9": func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type = 9 },
+		"import_position applies only": func(r *onelogv1.Request, o *onelogv1.Operation) {
+			r.ImportPosition, o.Type = &onelogv1.ImportPosition{ImportId: 1}, request.Delete
+		},
+		"import_position index 2048": func(r *onelogv1.Request, _ *onelogv1.Operation) {
+			r.ImportPosition = &onelogv1.ImportPosition{ImportId: 1, Index: request.MaxImportBatchSize}
+		},
 		"only to a put":             func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type, o.TtlMs = request.Delete, 1 },
 		"only to an increment":      func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Delta = 1 },
 		"expires_at_ms exclude":     func(_ *onelogv1.Request, o *onelogv1.Operation) { o.TtlMs, o.ExpiresAtMs = 1, 1 },

@@ -132,7 +132,7 @@ func (g *testGroup) submitPayment(idempotencyKey, value string, timeoutMs uint32
 	task := new(Task)
 	message := newTestTask(value).Request
 	message.Idempotency = &onelogv1.Idempotency{Key: []byte(idempotencyKey)}
-	task.Initialize(1, message)
+	task.Initialize(1, 1, message)
 	task.Size, task.ArrivedAt, task.TimeoutMs = 1, g.elapsedMilli, timeoutMs
 	g.hosts[1].replica.SubmitTask(task)
 }

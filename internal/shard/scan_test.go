@@ -18,7 +18,7 @@ func TestScan_IsConfirmedByARoundThatBeganAfterItsView(t *testing.T) {
 	g, leader := newLedGroup(t)
 	startScan := func() *Task {
 		task := new(Task)
-		task.Initialize(1, &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte("{key}")}})
+		task.Initialize(1, 1, &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte("{key}")}})
 		g.hosts[1].responses = nil
 		leader.SubmitTask(task)
 		leader.StartTasks(testQuotaBytes)

@@ -150,7 +150,7 @@ func newTestTask(value string) *Task {
 		operation.Type, operation.Value = onelogv1.OperationType_OPERATION_TYPE_PUT, []byte(value)
 	}
 	task := new(Task)
-	task.Initialize(1, &onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
+	task.Initialize(1, 1, &onelogv1.Request{Operations: []*onelogv1.Operation{operation}})
 	return task
 }
 

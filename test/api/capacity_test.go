@@ -104,6 +104,6 @@ func TestSession_AdmitsWritesAfterManyFailuresOnLargeValue(t *testing.T) {
 		command.requireStatus(t, 2, "cas", "{a}/large", "other", "new")
 	}
 	command.requireStatus(t, 0, "incr", "{a}/balance", "1")
-	// The version counter and two records, but no session record.
-	require.Equal(t, 3, strings.Count(command.requireStatus(t, 0, "export", "-").stdout, "\n"))
+	// Two records, but no session record.
+	require.Equal(t, 2, strings.Count(command.requireStatus(t, 0, "export", "-").stdout, `{"key`))
 }

@@ -92,6 +92,11 @@ var mutations = append([]mutation{
 		tests:        []testName{retryTest, randomFaultsTest, killTest, chaosTest},
 	},
 	{
+		name:         "import_progress_ignored",
+		replacements: []replacement{{"internal/kv/import_progress.go", "isNew = *bits&mask == 0", "isNew = true"}},
+		tests:        []testName{{"internal/kv", "TestImportPosition_IsWrittenOnceInAnyOrderAndAfterAnyTime"}},
+	},
+	{
 		name:         "session_records_ignored",
 		replacements: []replacement{{"internal/kv/session_record.go", "!isMarker && e.overflowExpiry <= e.time.Deadline", "!isMarker"}},
 		tests:        []testName{{"internal/kv", "TestSession_ExecutesOnceWhenTableIsFull"}},

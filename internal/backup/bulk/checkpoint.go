@@ -5,37 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
+	"slices"
+	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const (
-	checkpointVersion = 1
-	// checkpointInterval bounds the work that a crash repeats.
-	checkpointInterval = time.Second
-)
+// checkpointVersion also covers the division of a chunk into batches, which a resumed import must repeat.
+const checkpointVersion = 2
+
+// ErrUntrackedWrites means that a resumed import could overwrite newer data.
+var ErrUntrackedWrites = errors.New("the import began before the cluster and this command were upgraded, so it is unknown which of its last lines were written")
 
 type checkpointContent struct {
 	ClusterID uint64   `json:"cluster_id"`
 	ImportID  uint64   `json:"import_id"`
 	Position  Position `json:"position"`
+	// Pending has the ends of the chunks after Position that may be partly written.
+	Pending []Position `json:"pending"`
+	// IsTracked is set if the shards know which lines of Pending they have written.
+	IsTracked bool `json:"is_tracked"`
 }
 
-// Checkpoint is a file that holds the progress of one import into one cluster.
+// Checkpoint is a file that holds the progress of one import into one cluster. It
+// is a write-ahead record: it names each chunk before any of its lines is sent.
 type Checkpoint struct {
-	fs       disk.FS
-	path     string
-	content  checkpointContent
-	saveTime time.Time
+	fs      disk.FS
+	path    string
+	content checkpointContent
+	// position is the confirmed prefix, which the next Save stores.
+	position atomic.Pointer[Position]
 }
 
-// OpenCheckpoint reads or creates a checkpoint. With restart, it discards the
-// progress. It never replaces a file that is not a checkpoint.
-func OpenCheckpoint(fs disk.FS, path string, clusterID uint64, restart bool) (*Checkpoint, error) {
-	c := &Checkpoint{fs: fs, path: path, content: checkpointContent{ClusterID: clusterID, ImportID: NewImportID()}}
+// OpenCheckpoint reads or creates a checkpoint for the cluster of routing. With restart,
+// it discards the progress. It never replaces a file that is not a checkpoint.
+// The caller excludes concurrent use of path.
+func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart bool) (*Checkpoint, error) {
+	c := &Checkpoint{fs: fs, path: path, content: checkpointContent{ClusterID: routing.ClusterId, ImportID: newImportID()}}
 	var stored checkpointContent
-	payload, err := disk.ReadFile(fs, path, checkpointVersion)
+	payload, version, err := disk.ReadVersionedFile(fs, path, checkpointVersion)
 	if err == nil {
 		err = json.Unmarshal(payload, &stored)
 	}
@@ -44,37 +53,45 @@ func OpenCheckpoint(fs disk.FS, path string, clusterID uint64, restart bool) (*C
 	case err != nil:
 		return nil, fmt.Errorf("%s is not a checkpoint, or is damaged: %w", path, err)
 	case restart:
-	case stored.ClusterID != clusterID:
+	case stored.ClusterID != routing.ClusterId:
 		return nil, fmt.Errorf("checkpoint %s belongs to another cluster", path)
+	case version < checkpointVersion || len(stored.Pending) > 0 && !stored.IsTracked:
+		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrUntrackedWrites)
 	default:
 		c.content = stored
 	}
+	c.content.IsTracked = c.content.IsTracked || routing.TracksImports
+	c.position.Store(new(c.content.Position))
 	return c, c.Save()
 }
 
-// GetImportID returns the ImportOptions.ID of the import.
-func (c *Checkpoint) GetImportID() uint64 { return c.content.ImportID }
-
 // GetPosition returns the prefix of the input that is imported.
-func (c *Checkpoint) GetPosition() Position { return c.content.Position }
+func (c *Checkpoint) GetPosition() Position { return *c.position.Load() }
 
-// Advance sets the position, and saves it about once per second.
-func (c *Checkpoint) Advance(position Position) error {
-	if c.content.Position = position; time.Since(c.saveTime) < checkpointInterval {
+// addPending must precede the writes of the chunk that ends at end.
+func (c *Checkpoint) addPending(end Position) error {
+	if slices.Contains(c.content.Pending, end) {
 		return nil
 	}
+	c.content.Pending = append(c.content.Pending, end)
 	return c.Save()
 }
 
-// Save makes the position durable.
+// Save makes the position durable. It must not be called during Import.
 func (c *Checkpoint) Save() error {
+	c.content.Position = c.GetPosition()
+	c.content.Pending = slices.DeleteFunc(c.content.Pending, func(end Position) bool { return end.LineCount <= c.content.Position.LineCount })
 	payload, err := json.Marshal(c.content)
 	if err != nil {
 		return err
 	}
-	c.saveTime = time.Now()
 	return disk.WriteFile(c.fs, c.path, checkpointVersion, payload)
 }
 
-// Remove deletes the file.
-func (c *Checkpoint) Remove() error { return c.fs.Remove(c.path) }
+// Remove deletes the file durably.
+func (c *Checkpoint) Remove() error {
+	if err := c.fs.Remove(c.path); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(c.fs, c.fs.PathDir(c.path))
+}

@@ -2,6 +2,7 @@ package bulk_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -176,14 +177,14 @@ func TestImport_ResumesAfterAnInvalidLineUnderLoadWithANodeDown(t *testing.T) {
 	writeInput(slices.Replace(slices.Clone(lines), invalidIndex, invalidIndex+1, "{\"key\": \"x\"}\n"))
 	target.RequireFailure("line 70001: value or value_base64 is missing", "import", "--check", path)
 	target.RequireFailure("not found", "get", "imported/0")
-	target.RequireFailure("line 70001: value or value_base64 is missing or null\nThe same command resumes after line 65536", "import", path)
+	target.RequireFailure("line 70001: value or value_base64 is missing or null\nThe same command resumes after line 70000", "import", path)
 	writeInput(lines[1:])
 	target.RequireFailure("--restart", "import", path)
 
 	writeInput(lines)
 	require.NoError(t, target.Kill(1))
 	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, target.RequireSuccess("import", path, "--json"))
-	require.Equal(t, bulk.ImportSummary{RecordCount: lineCount - 65536, SkippedLineCount: 65536}, summary)
+	require.Equal(t, bulk.ImportSummary{RecordCount: lineCount - invalidIndex, SkippedLineCount: invalidIndex}, summary)
 	checkpoints, err := filepath.Glob(filepath.Join(cacheDirectory, "onelog", "*"))
 	require.NoError(t, err)
 	require.Empty(t, checkpoints)
@@ -230,6 +231,78 @@ func TestImport_ResumesAPipeAfterItsProcessIsKilled(t *testing.T) {
 	require.NoError(t, err)
 	const maxDeviation = clock.MaxDeviationMs * time.Millisecond
 	require.WithinRange(t, late.ExpiresAt, startTime.Add(time.Hour-maxDeviation), endTime.Add(time.Hour+maxDeviation))
+}
+
+func TestImport_KeepsWritesThatFollowedItsKilledRun(t *testing.T) {
+	const chunkLineCount = 32768
+	target, checkpointPath := startCluster(t, devcluster.Options{}), filepath.Join(t.TempDir(), "checkpoint")
+	ctx, store := devtest.NewContext(t), target.NewClient()
+	input := `{"key":"balance","value":"100"}` + "\n" + `{"key":"versioned","value":"100","version":"7"}` + "\n" + `{"key":"token","value":"x"}` +
+		strings.Repeat("\n", chunkLineCount-2)
+	killed := newPipedCommand(t, target, "import", "-", "--checkpoint", checkpointPath)
+	stdin, err := killed.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, killed.Start())
+	// The pipe stays open after one chunk, so the checkpoint never confirms it.
+	_, err = stdin.Write([]byte(input))
+	require.NoError(t, err)
+	for _, key := range []string{"balance", "versioned", "token"} {
+		devtest.WaitUntil(t, key+" is imported", func() bool {
+			_, err := store.Get(ctx, key)
+			return err == nil
+		})
+	}
+	target.RequireFailure("in use by another process", "import", "-", "--checkpoint", checkpointPath)
+	require.NoError(t, killed.Process.Kill())
+	require.Error(t, killed.Wait())
+
+	target.RequireSuccess("incr", "balance", "25")
+	target.RequireSuccess("incr", "versioned", "25")
+	target.RequireSuccess("delete", "token")
+	for nodeID := range uint32(3) {
+		require.NoError(t, errors.Join(target.Kill(nodeID+1), target.Restart(nodeID+1)))
+	}
+	resumed := newPipedCommand(t, target, "import", "-", "--checkpoint", checkpointPath, "--json")
+	resumed.Stdin = strings.NewReader(input + `{"key":"last","value":"1"}`)
+	output, err := resumed.Output()
+	require.NoError(t, err)
+	require.Zero(t, clustertest.DecodeJSON[bulk.ImportSummary](t, string(output)).SkippedLineCount)
+	for key, expected := range map[string]string{"balance": "125", "versioned": "125", "last": "1"} {
+		require.Equal(t, expected, target.RequireSuccess("get", key), key)
+	}
+	target.RequireFailure("not found", "get", "token")
+	require.Equal(t, 3, strings.Count(target.RequireSuccess("export", "-"), `"key"`))
+	target.WaitHealthy()
+	target.RequireSuccess("verify")
+}
+
+func TestImport_LetsNoVersionOfAnEarlierClusterWithTheSameExportMatch(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	// Release 1.0.0 writes this.
+	require.NoError(t, os.WriteFile(path, []byte(`{"version_counter":"2199023255552"}`+"\n"+`{"key":"a","value":"1","version":"1"}`+"\n"), 0o600))
+	var lostVersion uint64
+	for range 2 {
+		target := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+		target.RequireSuccess("import", path, "--checkpoint", path+".checkpoint")
+		ctx, store := devtest.NewContext(t), target.NewClient()
+		version, err := store.Put(ctx, "a", nil, client.IfVersion(1))
+		require.NoError(t, err)
+		require.Greater(t, version, lostVersion)
+		_, err = store.Put(ctx, "a", nil, client.IfVersion(lostVersion))
+		require.ErrorIs(t, err, client.ErrConditionFailed)
+		lostVersion = version
+	}
+}
+
+func TestExport_LeavesAnIncompleteOutputWhenItFails(t *testing.T) {
+	source, path := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1}), filepath.Join(t.TempDir(), "export.jsonl")
+	source.RequireSuccess("put", "a", "1")
+	lines := slices.Collect(strings.Lines(source.RequireSuccess("export", "-")))
+	for _, output := range []string{strings.Join(lines[:len(lines)-1], ""), source.RequireFailure("belongs to cluster", "export", "-", "--cluster-name", "other")} {
+		require.NoError(t, os.WriteFile(path, []byte(output), 0o600))
+		source.RequireFailure("the export is incomplete", "import", "--check", path)
+		source.RequireFailure("the export is incomplete", "import", path, "--checkpoint", path+".checkpoint", "--restart")
+	}
 }
 
 func TestImport_RequiresAnAdministratorOnlyForVersions(t *testing.T) {

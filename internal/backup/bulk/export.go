@@ -27,8 +27,8 @@ type ExportSummary struct {
 	SizeBytes        uint64 `json:"size_bytes"`
 }
 
-// exporter interleaves the blocks of concurrent shards.
-type exporter struct {
+// Exporter writes one export. It interleaves the blocks of concurrent shards.
+type Exporter struct {
 	mutex   sync.Mutex
 	output  io.Writer
 	summary ExportSummary
@@ -36,10 +36,22 @@ type exporter struct {
 	versionCounter uint64
 }
 
-// Export writes a version_counter line, and one line per record in no particular
-// order. onProgress may be nil.
-func Export(ctx context.Context, admin *cluster.Client, output io.Writer, onProgress cluster.ProgressFunc) (ExportSummary, error) {
-	topology, e := admin.GetTopology(), &exporter{output: output}
+// BeginExport writes the first line, after which Import requires the last one. It
+// needs no cluster, so the output of an export that fails to connect is incomplete too.
+func BeginExport(output io.Writer) (*Exporter, error) {
+	e := &Exporter{output: output, versionCounter: 1}
+	return e, e.writeBoundary(exportBegin)
+}
+
+// writeBoundary includes version_counter, because readers take every other line for a record.
+func (e *Exporter) writeBoundary(name string) error {
+	return e.writeBlock(fmt.Appendf(nil, "{\"version_counter\":\"%d\",\"export\":%q}\n", e.versionCounter, name), ExportSummary{})
+}
+
+// Export writes a version_counter line, one line per record in no particular
+// order, and the last line. onProgress may be nil.
+func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, onProgress cluster.ProgressFunc) (ExportSummary, error) {
+	topology := admin.GetTopology()
 	var shardIDs []uint32
 	for id := 1; id < len(topology.Shards); id++ {
 		shardIDs = append(shardIDs, uint32(id))
@@ -48,10 +60,13 @@ func Export(ctx context.Context, admin *cluster.Client, output io.Writer, onProg
 	err := cluster.ForEachShard(ctx, shardIDs, getLeader, shardsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
 		return e.exportShard(ctx, admin, shardID)
 	})
+	if err == nil {
+		err = e.writeBoundary(exportEnd)
+	}
 	return e.summary, err
 }
 
-func (e *exporter) exportShard(ctx context.Context, admin *cluster.Client, shardID uint32) error {
+func (e *Exporter) exportShard(ctx context.Context, admin *cluster.Client, shardID uint32) error {
 	var block []byte
 	var counts ExportSummary
 	err := backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
@@ -83,7 +98,7 @@ func (e *exporter) exportShard(ctx context.Context, admin *cluster.Client, shard
 
 // writeVersionCounter writes a counter that exceeds a shard's lastVersion by at
 // least VersionGap. It is rounded up, so one line normally covers all shards.
-func (e *exporter) writeVersionCounter(lastVersion uint64) error {
+func (e *Exporter) writeVersionCounter(lastVersion uint64) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	counter := (lastVersion/backup.VersionGap + 2) * backup.VersionGap
@@ -96,7 +111,7 @@ func (e *exporter) writeVersionCounter(lastVersion uint64) error {
 	return err
 }
 
-func (e *exporter) writeBlock(block []byte, counts ExportSummary) error {
+func (e *Exporter) writeBlock(block []byte, counts ExportSummary) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.summary.RecordCount += counts.RecordCount

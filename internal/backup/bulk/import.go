@@ -4,10 +4,13 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // pipelineDepth bounds the chunks that are being decoded, and those being written.
@@ -17,21 +20,20 @@ const pipelineDepth = 3
 type ImportOptions struct {
 	// Store receives the records. Nil only validates them.
 	Store Store
-	// ShardCount is the number of the store's data shards.
+	// ShardCount is the number of the store's data shards. 0 means 1.
 	ShardCount uint32
-	// ID is random, and equal in all calls that resume one import.
-	ID uint64
-	// Start is the prefix that an earlier call has imported, or zero.
-	Start Position
+	// Checkpoint, if set, resumes the import and records its progress. The caller saves it after an error.
+	Checkpoint *Checkpoint
 	// Timeout bounds the wait for one write, and the retries while no write is accepted. 0 means DefaultTimeout.
 	Timeout time.Duration
-	// OnProgress, if set, is called whenever a longer prefix is durable. Its
-	// error ends the import.
-	OnProgress func(Position) error
+	// OnProgress, if set, is called whenever a longer prefix is durable.
+	OnProgress func(Position)
+
+	// id is random, and equal in all calls that resume one import.
+	id uint64
 }
 
-// NewImportID returns an ImportOptions.ID.
-func NewImportID() uint64 { return rand.Uint64() | 1 }
+func newImportID() uint64 { return rand.Uint64() | 1 }
 
 // ImportSummary counts the work of one call of Import.
 type ImportSummary struct {
@@ -40,7 +42,7 @@ type ImportSummary struct {
 	ExpiredCount uint64 `json:"expired_count"`
 	// NewVersionCount counts the records whose version the cluster could not keep.
 	NewVersionCount uint64 `json:"new_version_count"`
-	// SkippedLineCount is the length of ImportOptions.Start.
+	// SkippedLineCount is the length of the prefix that earlier calls had confirmed.
 	SkippedLineCount uint64 `json:"skipped_line_count"`
 }
 
@@ -61,27 +63,46 @@ type pendingChunk struct {
 // after it has written all earlier lines, and no later one. After an error, a
 // read of input may still be in progress.
 func Import(ctx context.Context, input io.Reader, options ImportOptions) (ImportSummary, error) {
-	group, ctx := errgroup.WithContext(ctx)
+	resumed := checkpointContent{ImportID: newImportID()}
+	if options.Checkpoint != nil {
+		resumed = options.Checkpoint.content
+	}
+	options.id, options.ShardCount = resumed.ImportID, max(options.ShardCount, 1)
+	group, groupCtx := errgroup.WithContext(ctx)
 	chunks, pending := make(chan *chunk, pipelineDepth), make(chan pendingChunk, pipelineDepth)
 	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.
-	go readChunks(ctx, input, options.Start, chunks)
+	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, chunks)
 
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
-	var lanes [laneCount]chan laneJob
-	for index := range lanes {
-		lanes[index] = make(chan laneJob, pipelineDepth+1)
-		group.Go(func() error { return runLane(ctx, newLane(options, &progressTime), lanes[index]) })
+	d := dispatcher{counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount}
+	for index := range d.lanes {
+		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
+		writer := newLane(options, &progressTime)
+		if resumed.IsTracked {
+			writer.position = &onelogv1.ImportPosition{ImportId: options.id}
+		}
+		group.Go(func() error { return runLane(groupCtx, writer, d.lanes[index]) })
 	}
-	group.Go(func() error { return dispatchChunks(ctx, newLane(options, &progressTime), chunks, &lanes, pending) })
-	summary := ImportSummary{SkippedLineCount: options.Start.LineCount}
-	group.Go(func() error { return confirmChunks(ctx, pending, options.OnProgress, &summary) })
-	err := group.Wait()
-	return summary, err
+	group.Go(func() error { return d.dispatchChunks(groupCtx, chunks, pending) })
+	summary := ImportSummary{SkippedLineCount: resumed.Position.LineCount}
+	group.Go(func() error { return confirmChunks(groupCtx, pending, options, &summary) })
+	if err := group.Wait(); err != nil || !resumed.IsTracked {
+		return summary, err
+	}
+	// The shards may forget the import only once no run can repeat a chunk. That
+	// only frees space, so its failure does not change the outcome.
+	if options.Checkpoint.Save() == nil {
+		writer := newLane(options, &progressTime)
+		writer.position = &onelogv1.ImportPosition{ImportId: options.id, Batch: options.Checkpoint.GetPosition().LineCount, EndsImport: true}
+		_ = writer.writeToAllShards(ctx, numberedRecord{})
+	}
+	return summary, nil
 }
 
 // readChunks starts the decoding of each chunk, and closes chunks after the last.
-func readChunks(ctx context.Context, input io.Reader, start Position, chunks chan<- *chunk) {
+// The first chunks end at repeatedEnds, as in the run that sent them before.
+func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, chunks chan<- *chunk) {
 	reader := newChunkReader(input)
 	if err := reader.skipPrefix(start); err != nil {
 		failed := &chunk{err: err, decoded: make(chan struct{})}
@@ -90,8 +111,13 @@ func readChunks(ctx context.Context, input io.Reader, start Position, chunks cha
 		return
 	}
 	for !reader.isAtEnd {
-		next := reader.readChunk()
-		go next.decodeLines()
+		var next *chunk
+		if len(repeatedEnds) > 0 {
+			next, repeatedEnds = reader.repeatChunk(repeatedEnds[0]), repeatedEnds[1:]
+		} else {
+			next = reader.readChunk(chunkLineCount)
+		}
+		go next.decodeLines(shardCount)
 		if sendValue(ctx, chunks, next) != nil {
 			return
 		}
@@ -99,11 +125,22 @@ func readChunks(ctx context.Context, input io.Reader, start Position, chunks cha
 	close(chunks)
 }
 
-// dispatchChunks passes the chunks to the lanes in order, up to the first with an error.
-func dispatchChunks(ctx context.Context, counterWriter *lane, chunks <-chan *chunk, lanes *[laneCount]chan laneJob, pending chan<- pendingChunk) error {
+// dispatcher passes the chunks to the lanes in order.
+type dispatcher struct {
+	lanes         [laneCount]chan laneJob
+	counterWriter *lane
+	// checkpoint may be nil.
+	checkpoint *Checkpoint
+	// versionCounter is the highest one that this run has written.
+	versionCounter  uint64
+	openExportCount int
+}
+
+// dispatchChunks ends after the first chunk with an error.
+func (d *dispatcher) dispatchChunks(ctx context.Context, chunks <-chan *chunk, pending chan<- pendingChunk) error {
 	defer func() {
 		close(pending)
-		for _, jobs := range lanes {
+		for _, jobs := range d.lanes {
 			close(jobs)
 		}
 	}()
@@ -113,14 +150,11 @@ func dispatchChunks(ctx context.Context, counterWriter *lane, chunks <-chan *chu
 			return err
 		}
 		<-next.decoded
-		// The counter precedes the records, because some of them may get new versions.
-		if next.counter.versionCounter != 0 && counterWriter.store != nil {
-			if err := counterWriter.raiseCounters(ctx, next.counter); err != nil {
-				return err
-			}
+		if err := d.prepareChunk(ctx, next); err != nil {
+			return err
 		}
 		done := make(chan uint64, laneCount)
-		for index, jobs := range lanes {
+		for index, jobs := range d.lanes {
 			if err := sendValue(ctx, jobs, laneJob{next.lanes[index], done}); err != nil {
 				return err
 			}
@@ -129,6 +163,23 @@ func dispatchChunks(ctx context.Context, counterWriter *lane, chunks <-chan *chu
 			return err
 		}
 	}
+}
+
+// prepareChunk does what must precede the writes of a chunk's records.
+func (d *dispatcher) prepareChunk(ctx context.Context, next *chunk) error {
+	next.countOpenExports(d.openExportCount)
+	d.openExportCount = next.end.OpenExportCount
+	// Some of the records may get new versions.
+	if next.counter.versionCounter > d.versionCounter && d.counterWriter.store != nil {
+		if err := d.counterWriter.raiseCounters(ctx, next.counter); err != nil {
+			return err
+		}
+		d.versionCounter = next.counter.versionCounter
+	}
+	if d.checkpoint == nil || next.isEmpty() {
+		return nil
+	}
+	return d.checkpoint.addPending(next.end)
 }
 
 func runLane(ctx context.Context, writer *lane, jobs <-chan laneJob) error {
@@ -145,7 +196,7 @@ func runLane(ctx context.Context, writer *lane, jobs <-chan laneJob) error {
 }
 
 // confirmChunks waits for each chunk in order, and reports the durable prefix.
-func confirmChunks(ctx context.Context, pending <-chan pendingChunk, onProgress func(Position) error, summary *ImportSummary) error {
+func confirmChunks(ctx context.Context, pending <-chan pendingChunk, options ImportOptions, summary *ImportSummary) error {
 	for next := range pending {
 		for range laneCount {
 			newVersionCount, err := receiveValue(ctx, next.done)
@@ -156,13 +207,14 @@ func confirmChunks(ctx context.Context, pending <-chan pendingChunk, onProgress 
 		}
 		summary.RecordCount += next.recordCount
 		summary.ExpiredCount += next.expiredCount
+		if options.Checkpoint != nil && !next.isEmpty() {
+			options.Checkpoint.position.Store(new(next.end))
+		}
 		if next.err != nil {
 			return next.err
 		}
-		if onProgress != nil {
-			if err := onProgress(next.end); err != nil {
-				return err
-			}
+		if options.OnProgress != nil {
+			options.OnProgress(next.end)
 		}
 	}
 	return nil

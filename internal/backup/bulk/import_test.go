@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,7 +17,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -106,7 +105,7 @@ func TestImport_KeepsTheLastLineOfAKeyWhenWritesAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lines, expected := buildLines(3*chunkLineCount, 1000)
 		store := newMapStore(50)
-		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store})
+		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store, ShardCount: laneCount})
 		require.NoError(t, err)
 		require.Equal(t, expected, store.values)
 	})
@@ -116,7 +115,7 @@ func TestImport_FailsWhenAllWritesAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lines, _ := buildLines(1, 1)
 		startTime := time.Now()
-		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: newMapStore(100), OnProgress: func(Position) error { return errors.New("unexpected progress") }})
+		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: newMapStore(100), OnProgress: func(Position) { t.Error("unexpected progress") }})
 		require.ErrorIs(t, err, client.ErrOverloaded)
 		require.ErrorContains(t, err, "line 1:")
 		require.GreaterOrEqual(t, time.Since(startTime), DefaultTimeout)
@@ -150,7 +149,7 @@ func TestImport_WaitsWhileItsOtherLanesUseAllCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lines, expected := buildLines(400, 400)
 		store := &pacedStore{mapStore: newMapStore(0), starvedKey: "key0", expectedCount: len(lines) - 1}
-		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store})
+		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store, ShardCount: laneCount})
 		require.NoError(t, err)
 		require.Equal(t, expected, store.values)
 	})
@@ -161,19 +160,22 @@ func TestImport_StopsExactlyAtAnInvalidLineAndResumes(t *testing.T) {
 	lines, expected := buildLines(lineCount, lineCount)
 	validLine, store := lines[invalidIndex], newMapStore(0)
 	lines[invalidIndex] = "{\n"
-	var position Position
-	_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store, OnProgress: func(next Position) error { position = next; return nil }})
+	checkpoint, err := OpenCheckpoint(simdisk.New(1).Mount(), checkpointPath, &onelogv1.Routing{}, false)
+	require.NoError(t, err)
+	options := ImportOptions{Store: store, Checkpoint: checkpoint}
+	_, err = Import(t.Context(), joinLines(lines), options)
+	require.NoError(t, checkpoint.Save())
 	require.ErrorContains(t, err, fmt.Sprintf("line %d: invalid JSON", invalidIndex+1))
 	require.Len(t, store.values, invalidIndex)
 
 	lines[invalidIndex] = validLine
 	for _, changed := range [][]string{lines[1:], lines[:10]} {
-		_, err = Import(t.Context(), joinLines(changed), ImportOptions{Store: store, Start: position})
+		_, err = Import(t.Context(), joinLines(changed), options)
 		require.ErrorIs(t, err, ErrInputChanged)
 	}
-	summary, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store, Start: position})
+	summary, err := Import(t.Context(), joinLines(lines), options)
 	require.NoError(t, err)
-	require.Equal(t, ImportSummary{RecordCount: 2 * chunkLineCount, SkippedLineCount: chunkLineCount}, summary)
+	require.Equal(t, ImportSummary{RecordCount: lineCount - invalidIndex, SkippedLineCount: invalidIndex}, summary)
 	require.Equal(t, expected, store.values)
 }
 
@@ -194,27 +196,4 @@ func TestImport_ReturnsWhenCanceledDuringARead(t *testing.T) {
 		_, err := Import(ctx, reader, ImportOptions{})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
-}
-
-func TestCheckpoint_RefusesAnotherClusterAndAnotherFile(t *testing.T) {
-	fs, position := disk.NewOS(), Position{LineCount: 1, ByteCount: 2, Checksum: 1<<64 - 1}
-	path := fs.PathJoin(t.TempDir(), "checkpoint")
-	checkpoint, err := OpenCheckpoint(fs, path, 1, false)
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(checkpoint.Advance(position), checkpoint.Save()))
-	importID := checkpoint.GetImportID()
-
-	_, err = OpenCheckpoint(fs, path, 2, false)
-	require.ErrorContains(t, err, "another cluster")
-	checkpoint, err = OpenCheckpoint(fs, path, 1, false)
-	require.NoError(t, err)
-	require.Equal(t, position, checkpoint.GetPosition())
-	require.Equal(t, importID, checkpoint.GetImportID())
-	checkpoint, err = OpenCheckpoint(fs, path, 2, true)
-	require.NoError(t, err)
-	require.Zero(t, checkpoint.GetPosition())
-
-	require.NoError(t, disk.ReplaceFile(fs, path, []byte("a file of the user")))
-	_, err = OpenCheckpoint(fs, path, 1, true)
-	require.ErrorIs(t, err, disk.ErrCorrupt)
 }

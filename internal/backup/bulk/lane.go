@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// laneCount is the number of slot ranges that are written concurrently.
+	// laneCount is the number of sets of shards that are written concurrently.
 	laneCount = 64
-	// maxBatchSize keeps a lane well below the requests that one shard admits.
-	maxBatchSize = 2048
 
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
@@ -33,13 +31,17 @@ type Store interface {
 	Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response))
 }
 
-// lane writes the records of one slot range, one batch at a time. Retries reorder
+// lane writes the records of its shards, one batch at a time. Retries reorder
 // concurrent requests, so a key is never in flight twice: its last line wins.
 type lane struct {
 	store      Store
 	shardCount uint32
 	request    putRequest
-	timeout    time.Duration
+	// position is that of the current request, or nil if the shards do not track the import.
+	position *onelogv1.ImportPosition
+	// nextIndexes is scratch space: the next index of a batch, by shard ID.
+	nextIndexes map[uint32]uint32
+	timeout     time.Duration
 	// progressTime is when a write was last accepted. All lanes share it, because
 	// they compete for the same capacity.
 	progressTime *atomic.Pointer[time.Time]
@@ -55,33 +57,65 @@ func (r *record) getID() recordID { return recordID{string(r.key), string(r.idem
 
 func newLane(options ImportOptions, progressTime *atomic.Pointer[time.Time]) *lane {
 	return &lane{
-		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.ID), timeout: cmp.Or(options.Timeout, DefaultTimeout),
-		progressTime: progressTime, lastLines: map[recordID]uint64{},
+		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.id), timeout: cmp.Or(options.Timeout, DefaultTimeout),
+		progressTime: progressTime, lastLines: map[recordID]uint64{}, nextIndexes: map[uint32]uint32{},
 	}
 }
 
-// raiseCounters writes a version_counter line to every shard. A request is
-// routed by its key, so this searches for a key of each shard.
-func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error {
+func (l *lane) getShard(key []byte) uint32 {
+	return keyspace.GetShard(keyspace.GetSlot(key), l.shardCount)
+}
+
+// writeToAllShards writes line to every shard. A request is routed by its key, so
+// this searches for a key of each shard.
+func (l *lane) writeToAllShards(ctx context.Context, line numberedRecord) error {
 	records := make([]numberedRecord, l.shardCount)
 	for candidate, missingCount := int64(0), l.shardCount; missingCount > 0; candidate++ {
-		counter.key = strconv.AppendInt(nil, candidate, 10)
-		if target := &records[keyspace.GetShard(keyspace.GetSlot(counter.key), l.shardCount)-1]; target.key == nil {
-			*target = counter
+		line.key = strconv.AppendInt(nil, candidate, 10)
+		if target := &records[l.getShard(line.key)-1]; target.key == nil {
+			*target = line
 			missingCount--
 		}
 	}
-	return l.writeRecords(ctx, records)
-}
-
-// writeRecords may modify records.
-func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error {
-	for batch := range slices.Chunk(records, maxBatchSize) {
-		if err := l.writeBatch(ctx, l.removeSuperseded(batch)); err != nil {
+	for batch := range slices.Chunk(records, request.MaxImportBatchSize) {
+		if err := l.writeBatch(ctx, batch); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// raiseCounters adds the Unix time in microseconds to a version_counter line. A shard takes fewer
+// writes than one per microsecond, so a later import of one export, into any cluster, starts
+// above the versions that were assigned after an earlier one.
+func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error {
+	counter.versionCounter = min(counter.versionCounter+uint64(max(time.Now().UnixMicro(), 0)), request.MaxVersionCounter)
+	return l.writeToAllShards(ctx, counter)
+}
+
+// writeRecords may modify records. A batch has the number of its first line, and
+// every run that repeats a chunk gives its records the same positions.
+func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error {
+	for batch := range slices.Chunk(records, request.MaxImportBatchSize) {
+		firstLineNumber := batch[0].lineNumber
+		if batch = l.removeSuperseded(batch); l.position != nil {
+			l.position.Batch = firstLineNumber
+			l.assignIndexes(batch)
+		}
+		if err := l.writeBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *lane) assignIndexes(batch []numberedRecord) {
+	clear(l.nextIndexes)
+	for index := range batch {
+		shardID := l.getShard(batch[index].key)
+		batch[index].index = l.nextIndexes[shardID]
+		l.nextIndexes[shardID]++
+	}
 }
 
 func (l *lane) removeSuperseded(batch []numberedRecord) []numberedRecord {
@@ -139,7 +173,10 @@ func (l *lane) submitBatch(ctx context.Context, batch []numberedRecord) []*onelo
 	}
 	for index := range batch {
 		message := l.request.setRecord(&batch[index].record)
-		message.Id = uint64(index)
+		message.Id, message.ImportPosition = uint64(index), l.position
+		if l.position != nil {
+			l.position.Index = batch[index].index
+		}
 		l.store.Submit(ctx, message, done)
 	}
 	pending.Wait()

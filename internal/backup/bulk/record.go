@@ -22,6 +22,12 @@ import (
 // idempotencyVersion is the version of every idempotency record.
 const idempotencyVersion = 1
 
+// The values of the field "export".
+const (
+	exportBegin = "begin"
+	exportEnd   = "end"
+)
+
 // record is one line. With an idempotencyKey it is a stored result, and key is
 // its partition key. With a versionCounter it is no record, and key only selects
 // a shard. A number that is 0 is absent.
@@ -29,6 +35,8 @@ type record struct {
 	key, idempotencyKey, value  []byte
 	version, ttlMs, expiresAtMs uint64
 	versionCounter              uint64
+	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
+	exportDelta int
 }
 
 // putRequest is a reusable request with one put.
@@ -105,9 +113,11 @@ func (d *lineDecoder) decodeLine(line []byte) (record, uint16, error) {
 		return record{}, 0, err
 	case r.versionCounter != 0:
 		if r.key != nil || r.value != nil || r.ttlMs != 0 || r.expiresAtMs != 0 || r.idempotencyKey != nil || r.version != 0 {
-			return record{}, 0, errors.New("version_counter excludes all other fields")
+			return record{}, 0, errors.New("version_counter excludes all other fields but export")
 		}
 		r.key = []byte("version_counter")
+	case r.exportDelta != 0:
+		return record{}, 0, errors.New("export requires version_counter")
 	case r.key == nil:
 		return record{}, 0, errors.New("key or key_base64 is missing or null")
 	case r.value == nil:
@@ -165,6 +175,8 @@ func (d *lineDecoder) decodeField(r *record, name string, value jsontext.Value) 
 		r.version, err = d.decodeVersion(name, value)
 	case "version_counter":
 		r.versionCounter, err = d.decodeVersion(name, value)
+	case "export":
+		r.exportDelta, err = d.decodeExportDelta(value)
 	case "ttl":
 		if value.Kind() != 'n' {
 			var failure *onelogv1.Error
@@ -191,6 +203,19 @@ func (d *lineDecoder) decodeVersion(name string, value jsontext.Value) (uint64, 
 		return 0, fmt.Errorf("%s %.40s is not a positive integer", name, value)
 	}
 	return version, nil
+}
+
+// decodeExportDelta returns 0 for null.
+func (d *lineDecoder) decodeExportDelta(value jsontext.Value) (int, error) {
+	switch text := string(d.decodeText(value)); {
+	case value.Kind() == 'n':
+		return 0, nil
+	case text == exportBegin:
+		return 1, nil
+	case text == exportEnd:
+		return -1, nil
+	}
+	return 0, fmt.Errorf("export %.40s is neither %q nor %q", value, exportBegin, exportEnd)
 }
 
 // decodeBytes decodes the field name, which is textName or its base64 form.

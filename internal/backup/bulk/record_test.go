@@ -46,6 +46,8 @@ var invalidLines = map[string]string{
 	`{"key":"a","value":"b","ttl":60}`:            "not a duration",
 	`{"key":"a","value":"b","ttl":"-1s"}`:         "not positive",
 	`{"version_counter":"7","key":"a"}`:           "excludes all other fields",
+	`{"version_counter":"7","export":"start"}`:    "neither",
+	`{"key":"a","value":"b","export":"end"}`:      "requires version_counter",
 	`{"version_counter":18446744073709551615}`:    "outside the range",
 	`{"key":"a","value":"b","version":0}`:         "not a positive integer",
 	`{"key":"a","value":"b","expires_at":1.8e12}`: "RFC 3339",

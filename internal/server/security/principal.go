@@ -107,6 +107,9 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 	if message.Scan != nil {
 		return p.checkPrefix(roleRead, p.ReadPrefixes, message.Scan.Prefix)
 	}
+	if message.ImportPosition.GetEndsImport() && len(p.WritePrefixes) > 0 {
+		return nil // The key only selects a shard.
+	}
 	for _, operation := range message.Operations {
 		if operation.Imported != nil {
 			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,

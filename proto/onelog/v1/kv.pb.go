@@ -989,6 +989,8 @@ type Request struct {
 	RetryDeadlineMs uint64 `protobuf:"varint,10,opt,name=retry_deadline_ms,json=retryDeadlineMs,proto3" json:"retry_deadline_ms,omitempty"`
 	// With retry_deadline_ms: as Session.time_epoch.
 	RetryTimeEpoch uint64 `protobuf:"varint,11,opt,name=retry_time_epoch,json=retryTimeEpoch,proto3" json:"retry_time_epoch,omitempty"`
+	// Stream only, with one unconditional put and a session, and only if Routing.tracks_imports is set.
+	ImportPosition *ImportPosition `protobuf:"bytes,12,opt,name=import_position,json=importPosition,proto3" json:"import_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1100,6 +1102,89 @@ func (x *Request) GetRetryTimeEpoch() uint64 {
 	return 0
 }
 
+func (x *Request) GetImportPosition() *ImportPosition {
+	if x != nil {
+		return x.ImportPosition
+	}
+	return nil
+}
+
+// ImportPosition identifies one write of an import, across processes and without a time
+// limit. A shard applies each position once, and answers a repeat as applied. The result of
+// a repeat has the key's stored version if the operation has Imported, and otherwise 0.
+type ImportPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and not 0.
+	ImportId uint64 `protobuf:"fixed64,1,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	// Sending a batch declares that the shard has applied all lower ones.
+	Batch uint64 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// 0 to 2,047, and unique among the writes of the batch to one shard.
+	Index uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The put stores no record. The batch and all lower ones are complete, and the
+	// shard of the key may forget the import once its sessions have expired.
+	EndsImport    bool `protobuf:"varint,4,opt,name=ends_import,json=endsImport,proto3" json:"ends_import,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportPosition) Reset() {
+	*x = ImportPosition{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportPosition) ProtoMessage() {}
+
+func (x *ImportPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportPosition.ProtoReflect.Descriptor instead.
+func (*ImportPosition) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ImportPosition) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
+func (x *ImportPosition) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *ImportPosition) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ImportPosition) GetEndsImport() bool {
+	if x != nil {
+		return x.EndsImport
+	}
+	return false
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=onelog.v1.ErrorCode" json:"code,omitempty"`
@@ -1121,7 +1206,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1218,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1231,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1209,7 +1294,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1306,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1319,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -1293,7 +1378,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1390,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1403,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1385,7 +1470,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1482,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1495,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1448,7 +1533,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1545,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1558,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1507,7 +1592,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1604,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1617,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1564,7 +1649,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1661,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1674,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -1654,7 +1739,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1751,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1764,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1731,7 +1816,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1828,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1841,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1819,7 +1904,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1916,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1929,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -1934,7 +2019,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2031,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2044,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -1993,7 +2078,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2090,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2103,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2043,13 +2128,15 @@ type Routing struct {
 	ClusterName string `protobuf:"bytes,7,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// Every node serves the framed protocol of docs/formats.md on its client address.
 	ServesFramedProtocol bool `protobuf:"varint,8,opt,name=serves_framed_protocol,json=servesFramedProtocol,proto3" json:"serves_framed_protocol,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Every node evaluates Request.import_position.
+	TracksImports bool `protobuf:"varint,9,opt,name=tracks_imports,json=tracksImports,proto3" json:"tracks_imports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2148,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2161,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -2133,6 +2220,13 @@ func (x *Routing) GetServesFramedProtocol() bool {
 	return false
 }
 
+func (x *Routing) GetTracksImports() bool {
+	if x != nil {
+		return x.TracksImports
+	}
+	return false
+}
+
 type Routing_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2143,7 +2237,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2249,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2262,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -2195,7 +2289,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2301,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2314,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -2279,7 +2373,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vallow_empty\x18\x05 \x01(\bR\n" +
-	"allowEmpty\"\xe0\x03\n" +
+	"allowEmpty\"\xa4\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -2295,7 +2389,14 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12*\n" +
 	"\x11retry_deadline_ms\x18\n" +
 	" \x01(\x04R\x0fretryDeadlineMs\x12(\n" +
-	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\"\x8a\x02\n" +
+	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\x12B\n" +
+	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\"z\n" +
+	"\x0eImportPosition\x12\x1b\n" +
+	"\timport_id\x18\x01 \x01(\x06R\bimportId\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x1f\n" +
+	"\vends_import\x18\x04 \x01(\bR\n" +
+	"endsImport\"\x8a\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.onelog.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2372,7 +2473,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa5\x03\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xcc\x03\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2382,7 +2483,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\x05 \x01(\x04R\rclusterTimeMs\x12\x1c\n" +
 	"\ttentative\x18\x06 \x01(\bR\ttentative\x12!\n" +
 	"\fcluster_name\x18\a \x01(\tR\vclusterName\x124\n" +
-	"\x16serves_framed_protocol\x18\b \x01(\bR\x14servesFramedProtocol\x1a=\n" +
+	"\x16serves_framed_protocol\x18\b \x01(\bR\x14servesFramedProtocol\x12%\n" +
+	"\x0etracks_imports\x18\t \x01(\bR\rtracksImports\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x1a\"\n" +
@@ -2475,7 +2577,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -2490,21 +2592,22 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(*Idempotency)(nil),          // 10: onelog.v1.Idempotency
 	(*ScanRequest)(nil),          // 11: onelog.v1.ScanRequest
 	(*Request)(nil),              // 12: onelog.v1.Request
-	(*Error)(nil),                // 13: onelog.v1.Error
-	(*Result)(nil),               // 14: onelog.v1.Result
-	(*Response)(nil),             // 15: onelog.v1.Response
-	(*RequestBatch)(nil),         // 16: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 17: onelog.v1.ResponseBatch
-	(*GetRequest)(nil),           // 18: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 19: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 20: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 21: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 22: onelog.v1.CompareAndSetRequest
-	(*TransactRequest)(nil),      // 23: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 24: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 25: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 26: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 27: onelog.v1.Routing.Shard
+	(*ImportPosition)(nil),       // 13: onelog.v1.ImportPosition
+	(*Error)(nil),                // 14: onelog.v1.Error
+	(*Result)(nil),               // 15: onelog.v1.Result
+	(*Response)(nil),             // 16: onelog.v1.Response
+	(*RequestBatch)(nil),         // 17: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 18: onelog.v1.ResponseBatch
+	(*GetRequest)(nil),           // 19: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 20: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 21: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 22: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 23: onelog.v1.CompareAndSetRequest
+	(*TransactRequest)(nil),      // 24: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 25: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 26: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 27: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 28: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
@@ -2516,53 +2619,54 @@ var file_onelog_v1_kv_proto_depIdxs = []int32{
 	8,  // 6: onelog.v1.Request.session:type_name -> onelog.v1.Session
 	10, // 7: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
 	0,  // 8: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
-	4,  // 9: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
-	9,  // 10: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
-	5,  // 11: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
-	3,  // 12: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
-	14, // 13: onelog.v1.Response.results:type_name -> onelog.v1.Result
-	13, // 14: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	12, // 15: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	15, // 16: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	0,  // 17: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 18: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	10, // 19: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 20: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 21: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	10, // 22: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 23: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	10, // 24: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 25: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	10, // 26: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 27: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	6,  // 28: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	10, // 29: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 30: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	26, // 31: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	27, // 32: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	18, // 33: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	19, // 34: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	20, // 35: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	21, // 36: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	22, // 37: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	23, // 38: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	11, // 39: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	16, // 40: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	24, // 41: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	15, // 42: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	15, // 43: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	15, // 44: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	15, // 45: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	15, // 46: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	15, // 47: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	15, // 48: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	17, // 49: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	25, // 50: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	42, // [42:51] is the sub-list for method output_type
-	33, // [33:42] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 9: onelog.v1.Request.import_position:type_name -> onelog.v1.ImportPosition
+	4,  // 10: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
+	9,  // 11: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
+	5,  // 12: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
+	3,  // 13: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
+	15, // 14: onelog.v1.Response.results:type_name -> onelog.v1.Result
+	14, // 15: onelog.v1.Response.error:type_name -> onelog.v1.Error
+	12, // 16: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	16, // 17: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	0,  // 18: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 19: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	10, // 20: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 21: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 22: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	10, // 23: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 24: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	10, // 25: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 26: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	10, // 27: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 28: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	6,  // 29: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	10, // 30: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 31: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	27, // 32: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	28, // 33: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	19, // 34: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	20, // 35: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	21, // 36: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	22, // 37: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	23, // 38: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	24, // 39: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	11, // 40: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	17, // 41: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	25, // 42: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	16, // 43: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	16, // 44: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	16, // 45: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	16, // 46: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	16, // 47: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	16, // 48: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	16, // 49: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	18, // 50: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	26, // 51: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -2571,8 +2675,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[15].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[16].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[16].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[17].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -2582,7 +2686,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
