@@ -140,7 +140,7 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	}
 	selectBinary(current)
 	c.RequireSuccess("verify")
-	require.Contains(t, c.RequireSuccess("status"), "1 (2 once these nodes run this release: 5)")
+	require.Contains(t, c.RequireSuccess("status"), fmt.Sprintf("1 (%d once these nodes run this release: 5)", format.CurrentVersion))
 	require.NoError(t, c.Terminate(5))
 	oldDirectory := filepath.Join(t.TempDir(), "old")
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(c.GetDataDirectory(5))))
