@@ -37,3 +37,29 @@ The queries run beside the peer handshakes, with the same timeout. When the meta
 
 **Still open.** Lost nodes that reach no survivor serve old data. Lost nodes that never restarted, share no shard with a survivor and
 were removed from the topology ask nobody until their next start or reconnection.
+
+## Overlapping commands
+
+**Problem.** Two commands that start 2 s apart both plan from the state before the recovery. The later one then replaces replicas that are serving.
+On five real processes under load, both exited with 0, and 1 of 2,842 increments that were acknowledged after the recovery was lost. The
+original report had 593 of 5,447. Two more runs, 0 and 2.5 s apart, lost none: only the writes between a shard's copy and its installation are lost.
+
+| Option | Result |
+|---|---|
+| A lock in the metadata group | Rejected: that group may be the one without a majority |
+| Each step names the replica ID, last index and last term that it replaces | Necessary, but not enough. The commands can each win some nodes. If the older membership gets a majority and serves, a third run sees only the newer one, and overwrites those writes |
+| Install on the first node before the others | Orders two commands with one plan, but not a command that plans while the other is half done |
+| A recovery ID in the topology | Rejected: two commands write different topologies with one version, and a raised version must not outlive a refused metadata group |
+| A recovery ID in each store's memory, a survey that shows it on all stores, and the positions as well | Chosen. It is the first phase of Paxos: the highest ID wins, and nothing of a lower one follows the survey |
+
+The positions also cover lost nodes that return between the plan and the fence. The metadata leader refuses to fence a store that is serving.
+A snapshot without a condition replaces no replica, which covers `restore` and the command of an earlier release.
+
+The costs are a second survey, with which the command takes 6.2 s instead of 3.2 s while nodes are unreachable, and that the restart of a survivor ends the command.
+In every run with gaps from 0 to 3.2 s, no acknowledged write was lost.
+
+## Whose backup
+
+A name and a shard count do not identify a cluster, so the manifest has the cluster's ID. A restored cluster has a new ID, and its topology
+already has the digest of its source's manifest, so that one backup is accepted too. Other backups of the old cluster are refused: they hold
+a history that the new cluster never had. A flag confirms a backup without an ID, and never overrides a different ID.

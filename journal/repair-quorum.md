@@ -53,3 +53,19 @@ means "your leader is gone", also to release 1.0.0. A transfer was rejected, bec
 
 On five real processes, the first write after that sequence took 14.5 s before, in the one run of three in which the removed replica won the
 election. Afterwards it took 0.13, 0.13 and 0.24 s, in three runs in which it won.
+
+## The quorum after `recover`
+
+`recover` makes the running nodes the only voters. With two of five, real processes acknowledged 3,377 writes in 6 s on two disks, and 3,306 more with three voters.
+
+| Option | Result |
+|---|---|
+| Placeholders up to a quorum of three | Two survivors could elect no leader, so they could neither serve reads nor add a member |
+| `recover` refuses without three running nodes | The data stays unreadable until new machines exist, and three voters still commit on two disks |
+| The leader refuses writes while its quorum is below a majority of the replica count | Chosen. The same run acknowledged 0 writes with two and three voters, and 2,869 with four. The cost is one test of a flag per request |
+
+The metadata group is exempt, because the repair needs its plan. Lost nodes count as dead at once, or a cluster with spare nodes would refuse writes for
+the whole replacement delay. `set-replicas` lets an operator accept fewer disks.
+
+The first `set-replicas` published a smaller placement as soon as its nodes were voters. Nodes that are down are voters too, so clients were routed only to them:
+a run on real processes fell from 600 writes per second to about 10. A placement is now published only while most of its nodes serve.

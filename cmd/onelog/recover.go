@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,8 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Restart shards that have lost their majority for good",
 		Long: `Give each shard without a majority a new membership, from its most recent surviving log.
 Acknowledged writes that this log does not hold are lost. Without --accept-data-loss,
-the command only shows what it would do.
+the command only shows what it would do. A recovered shard serves reads at once, and takes
+writes when it has enough voters for the replica count: replace the lost nodes, or run set-replicas.
 
 If a node named in --lost-nodes returns and reaches a survivor, its data is erased and rebuilt.
 Each surviving replica passes through a temporary file under TMPDIR.`,
@@ -29,30 +31,30 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 	set := command.Flags()
 	lostNodes := set.StringSlice("lost-nodes", nil, "IDs of the unreachable nodes whose data is gone")
 	backupPath := set.String("backup", "", "backup directory, for shards without a surviving replica")
+	var options backup.RecoveryOptions
+	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false, "confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		lostNodeIDs, err := parseIDs("node", *lostNodes)
-		if err != nil {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.LostNodeIDs, err = parseIDs("node", *lostNodes); err != nil {
 			return err
 		}
-		var backupDirectory *backup.Directory
 		if *backupPath != "" {
-			backupDirectory = &backup.Directory{FS: disk.NewOS(), Path: *backupPath}
+			options.Backup = &backup.Directory{FS: disk.NewOS(), Path: *backupPath}
 		}
 		admin, err := connectAdmin(command, flags)
 		if err != nil {
 			return err
 		}
 		defer admin.Close()
-		recovery, err := backup.PlanRecovery(command.Context(), admin, lostNodeIDs, backupDirectory)
-		if err != nil {
-			return err
-		}
+		var recovery *backup.Recovery
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
-			if err := executeRecovery(command, admin, recovery); err != nil {
-				return err
-			}
+			recovery, err = executeRecovery(command, admin, options)
+		} else {
+			recovery, err = backup.PlanRecovery(command.Context(), admin, options)
+		}
+		if err != nil {
+			return err
 		}
 		if err := printRecovery(command, flags, recovery); err != nil {
 			return err
@@ -65,13 +67,13 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 	return command
 }
 
-func executeRecovery(command *cobra.Command, admin *cluster.Client, recovery *backup.Recovery) error {
+func executeRecovery(command *cobra.Command, admin *cluster.Client, options backup.RecoveryOptions) (*backup.Recovery, error) {
 	scratch, err := os.MkdirTemp("", "onelog-recover-")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(scratch)
-	return recovery.Execute(command.Context(), admin, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "recovered"))
+	return backup.Recover(command.Context(), admin, options, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "recovered"))
 }
 
 func printRecovery(command *cobra.Command, flags *clientFlags, recovery *backup.Recovery) error {
@@ -90,6 +92,9 @@ func printRecovery(command *cobra.Command, flags *clientFlags, recovery *backup.
 			source += fmt.Sprintf(" on node %d", shard.SourceNodeID)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", shard.ShardID, source, shard.Index, formatIDs(shard.NodeIDs))
+	}
+	if slices.ContainsFunc(recovery.Shards, func(shard backup.ShardRecovery) bool { return shard.RefusesWrites }) {
+		fmt.Fprintln(table, "A shard with too few voters refuses writes until the lost nodes are replaced, or set-replicas lowers the replica count.")
 	}
 	return table.Flush()
 }

@@ -2,11 +2,9 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -47,16 +45,7 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		}
 		topology = plan.Topology
 	}
-	return cluster.RunAll(len(r.survey.Topology.Nodes), func(index int) error {
-		descriptor := r.survey.Topology.Nodes[index]
-		if !planner.IsServing(descriptor, r.survey.Statuses[descriptor.Id]) {
-			return nil
-		}
-		if err := client.ChangeNode(ctx, descriptor.ClientAddress, func(ctx context.Context, node nodev1.NodeClient) (*nodev1.Empty, error) {
-			return node.SetTopology(ctx, topology)
-		}); err != nil {
-			return fmt.Errorf("node %d: %w", descriptor.Id, err)
-		}
-		return nil
+	return changeNodes(ctx, client, r.listServingNodes(), func(ctx context.Context, node nodev1.NodeClient, descriptor *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
+		return node.SetRecoveryTopology(ctx, &nodev1.SetRecoveryTopologyRequest{Condition: r.newCondition(descriptor.Id, r.Shards...), Topology: topology})
 	})
 }

@@ -62,6 +62,7 @@ func TestRecover_KeepsUnappliedEntriesOfBestLog(t *testing.T) {
 	killNodes(t, c, 2, 3, 4)
 	restartNodes(t, c, 1, 2)
 	c.RequireSuccess("recover", "--lost-nodes", "3,4,5", "--accept-data-loss")
+	c.RequireSuccess("set-replicas", "2")
 
 	reader := c.NewClient()
 	for index, expected := range payments {
@@ -80,7 +81,9 @@ func TestRecover_FencesLostNodesThatReachOneSurvivor(t *testing.T) {
 	c.RequireSuccess("verify")
 	killNodes(t, c, 3, 4, 5)
 	c.RequireSuccess("recover", "--lost-nodes", "3,4,5", "--accept-data-loss")
+	c.RequireSuccess("set-replicas", "2")
 	c.RequireSuccess("put", "key", "new")
+	c.RequireSuccess("set-replicas", "5")
 	killNodes(t, c, 1)
 
 	restartNodes(t, c, 3, 4, 5)
@@ -93,7 +96,7 @@ func TestRecover_FencesLostNodesThatReachOneSurvivor(t *testing.T) {
 	}
 	waitUntilFenced(t, c, 3, 4, 5)
 	restartNodes(t, c, 1)
-	c.WaitHealthy()
+	waitForFiveReplicas(c)
 	require.Contains(t, c.RequireSuccess("get", "key"), "new")
 	c.RequireSuccess("verify")
 }
@@ -109,7 +112,9 @@ func TestRecover_FencesPausedNodesBeforeTheyServe(t *testing.T) {
 		require.NoError(t, c.Pause(node.ID))
 	}
 	c.RequireSuccess("recover", "--lost-nodes", "1,2,3", "--accept-data-loss", "--endpoints", c.GetNodes()[3].ClientAddress)
+	c.RequireSuccess("set-replicas", "2", "--endpoints", c.GetNodes()[3].ClientAddress)
 	c.RequireSuccess("put", "key", "new", "--endpoints", c.GetNodes()[3].ClientAddress)
+	c.RequireSuccess("set-replicas", "5", "--endpoints", c.GetNodes()[3].ClientAddress)
 
 	var connections []net.Conn
 	for _, node := range lostNodes {
@@ -128,7 +133,7 @@ func TestRecover_FencesPausedNodesBeforeTheyServe(t *testing.T) {
 		require.NoError(t, err)
 		require.NotContains(t, string(response), "\r\n\r\nold")
 	}
-	c.WaitHealthy()
+	waitForFiveReplicas(c)
 	require.Contains(t, c.RequireSuccess("get", "key"), "new")
 }
 

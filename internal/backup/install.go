@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -28,6 +31,8 @@ type installation struct {
 	source Directory
 	// versionGap is added to the source's highest version.
 	versionGap uint64
+	// conditions is indexed by node ID. Without one, a node replaces no replica.
+	conditions map[uint32]*nodev1.RecoveryCondition
 }
 
 // createMembership returns voters on the nodes, with IDs from firstID.
@@ -50,7 +55,9 @@ func (i installation) installMembers(ctx context.Context, members []*nodev1.Memb
 		var progress transferProgress
 		if err := cluster.Retry(ctx, func() error {
 			err := i.sendSnapshot(ctx, address, member, &progress)
-			if err == nil || i.isInstalled(ctx, address, member) {
+			if status.Code(err) == codes.Aborted {
+				return markFinalRefusal(err)
+			} else if err == nil || i.isInstalled(ctx, address, member) {
 				return nil
 			}
 			return progress.finishAttempt(err)
@@ -64,17 +71,20 @@ func (i installation) installMembers(ctx context.Context, members []*nodev1.Memb
 // isInstalled resolves an attempt whose reply was lost, or that was so slow that
 // the controller replaced the member.
 func (i installation) isInstalled(ctx context.Context, address string, member *nodev1.Member) bool {
-	status, _ := i.connections.GetStatus(ctx, address, false)
-	for _, replica := range status.GetReplicas() {
+	nodeStatus, _ := i.connections.GetStatus(ctx, address, false)
+	for _, replica := range nodeStatus.GetReplicas() {
 		if replica.ShardId == i.shardID && replica.ReplicaId >= member.ReplicaId {
-			return status.Node.GetStoreId() == member.StoreId
+			return nodeStatus.Node.GetStoreId() == member.StoreId
 		}
 	}
 	return false
 }
 
 func (i installation) sendSnapshot(ctx context.Context, address string, member *nodev1.Member, progress *transferProgress) error {
-	target := &nodev1.SnapshotTarget{ClusterId: i.topology.ClusterId, StoreId: member.StoreId, ShardId: i.shardID, ReplicaId: member.ReplicaId, Bootstrap: true}
+	target := &nodev1.SnapshotTarget{
+		ClusterId: i.topology.ClusterId, StoreId: member.StoreId, ShardId: i.shardID, ReplicaId: member.ReplicaId,
+		Bootstrap: true, Condition: i.conditions[member.NodeId],
+	}
 	return snapshot.Install(ctx, i.connections.GetNode(address), target, cluster.LimitAttemptTimeout(ctx, stallTimeout), func(send snapshot.SendFunc) error {
 		var sendErr error
 		err := i.writeSnapshot(ctx, func(chunk *nodev1.SnapshotChunk) error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -47,8 +48,11 @@ type ShardRecovery struct {
 	Index uint64 `json:"index"`
 	// NodeIDs are the voters of the new membership.
 	NodeIDs []uint32 `json:"node_ids"`
+	// RefusesWrites is set if those are too few for the replica count.
+	RefusesWrites bool `json:"refuses_writes"`
 
-	firstReplicaID, versionGap uint64
+	membership *nodev1.Membership
+	versionGap uint64
 }
 
 // Recovery gives new memberships to shards that lost their majority for good.
@@ -58,26 +62,67 @@ type Recovery struct {
 	survey       *cluster.Survey
 	backup       *Directory
 	lostStoreIDs []uint64
+	recoveryID   uint64
+}
+
+// RecoveryOptions describes a recovery.
+type RecoveryOptions struct {
+	// LostNodeIDs are the unreachable nodes that the recovery does not wait for.
+	LostNodeIDs []uint32
+	// Backup may be nil, and is used only for shards without any surviving replica.
+	Backup *Directory
+	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
+	AcceptsUnidentifiedBackup bool
 }
 
 // PlanRecovery finds the shards without a majority of running voters. It changes
-// nothing. It waits for their unreachable voters, except those on lostNodeIDs. backup may be
-// nil, and is used only for shards without any surviving replica.
-func PlanRecovery(ctx context.Context, client *cluster.Client, lostNodeIDs []uint32, backup *Directory) (recovery *Recovery, err error) {
+// nothing. It waits for their unreachable voters, except the lost ones.
+func PlanRecovery(ctx context.Context, client *cluster.Client, options RecoveryOptions) (*Recovery, error) {
+	return waitForPlan(ctx, client, options, func(*Recovery) error { return nil })
+}
+
+// Recover plans a recovery and executes it. It stores surviving replicas in scratch while it
+// installs them. Each installation is atomic, so an interrupted recovery loses nothing more and
+// can be repeated. Of two that overlap, at most one continues to change the cluster.
+func Recover(ctx context.Context, client *cluster.Client, options RecoveryOptions, scratch Directory, onProgress cluster.ProgressFunc) (*Recovery, error) {
+	var recoveryID uint64
+	recovery, err := waitForPlan(ctx, client, options, func(planned *Recovery) error {
+		if recoveryID == 0 {
+			recoveryID = chooseRecoveryID(planned.survey)
+		}
+		planned.recoveryID = recoveryID
+		return planned.beginOnStores(ctx, client)
+	})
+	if err != nil || len(recovery.Shards) == 0 {
+		return recovery, err
+	}
+	return recovery, recovery.executePlan(ctx, client, scratch, onProgress)
+}
+
+// waitForPlan repeats the survey until its plan is empty or passes checkPlan.
+func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOptions, checkPlan func(*Recovery) error) (recovery *Recovery, err error) {
+	verifiedFiles := make(map[ShardFile]bool)
 	err = cluster.Retry(ctx, func() (err error) {
 		survey := client.TakeCompleteSurvey(ctx)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if recovery, err = planFromSurvey(ctx, survey, lostNodeIDs, backup); errors.Is(err, errNodeNotRunning) || errors.Is(err, errNodeStarting) {
+		recovery, err = planFromSurvey(ctx, survey, options, verifiedFiles)
+		switch {
+		case errors.Is(err, errNodeNotRunning) || errors.Is(err, errNodeStarting):
 			return err
+		case err != nil || len(recovery.Shards) == 0:
+			return retry.MarkPermanent(err)
+		default:
+			return checkPlan(recovery)
 		}
-		return retry.MarkPermanent(err)
 	})
 	return recovery, err
 }
 
-func planFromSurvey(ctx context.Context, survey *cluster.Survey, lostNodeIDs []uint32, backup *Directory) (*Recovery, error) {
+// planFromSurvey verifies the backup's files that the plan needs, and adds them to verifiedFiles.
+func planFromSurvey(ctx context.Context, survey *cluster.Survey, options RecoveryOptions, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
+	lostNodeIDs, backup := options.LostNodeIDs, options.Backup
 	for _, nodeID := range lostNodeIDs {
 		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil {
 			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
@@ -87,7 +132,7 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, lostNodeIDs []u
 			return nil, fmt.Errorf("node %d is named as lost, but %w: wait for it, or stop it", nodeID, errNodeStarting)
 		}
 	}
-	manifest, err := loadRecoveryManifest(survey.Topology, backup)
+	manifest, err := loadRecoveryManifest(survey.Topology, options)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +147,7 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, lostNodeIDs []u
 		}
 		shard := ShardRecovery{ShardID: shardID, NodeIDs: chooseNodes(survey, shardID), versionGap: VersionGap}
 		// The time covers a shard whose memberships have all been lost.
-		shard.firstReplicaID = max(max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId())+membershipGap, uint64(time.Now().Unix()))
+		firstReplicaID := max(max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId())+membershipGap, uint64(time.Now().Unix()))
 		switch {
 		case len(shard.NodeIDs) == 0:
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
@@ -114,17 +159,20 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, lostNodeIDs []u
 		case manifest == nil:
 			return nil, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
 		default:
-			if err := verifyShardFile(ctx, *backup, manifest.Shards[shardID-1]); err != nil {
-				return nil, err
+			file := manifest.Shards[shardID-1]
+			if !verifiedFiles[file] {
+				if err := verifyShardFile(ctx, *backup, file); err != nil {
+					return nil, err
+				}
+				verifiedFiles[file] = true
 			}
-			shard.Source, shard.Index, shard.versionGap = SourceBackup, manifest.Shards[shardID-1].Index, manifest.computeVersionGap()
+			shard.Source, shard.Index, shard.versionGap = SourceBackup, file.Index, manifest.computeVersionGap()
 		}
+		shard.membership = createMembership(survey.Topology, shard.NodeIDs, firstReplicaID)
+		shard.RefusesWrites = shardID != keyspace.MetadataShard && !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
 		recovery.Shards = append(recovery.Shards, shard)
 	}
-	if len(recovery.Shards) == 0 {
-		return recovery, nil
-	}
-	return recovery, checkSurvivorReleases(survey)
+	return recovery, nil
 }
 
 // chooseSurvivor returns the replica that Raft would elect: the one whose last
@@ -139,30 +187,39 @@ func chooseSurvivor(report *planner.ShardReport) planner.Replica {
 	})
 }
 
-// checkSurvivorReleases refuses the first release, which exports no unapplied
-// entries and fences no store.
-func checkSurvivorReleases(survey *cluster.Survey) error {
-	for _, descriptor := range survey.Topology.Nodes {
-		if status := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, status) && format.GetSupportedVersion(status) < 2 {
-			return fmt.Errorf("node %d runs release 1.0, with which a recovery loses writes that the survivors hold; restart the node with this release", descriptor.Id)
-		}
-	}
-	return nil
-}
-
-func loadRecoveryManifest(topology *nodev1.Topology, backup *Directory) (*Manifest, error) {
-	if backup == nil {
+func loadRecoveryManifest(topology *nodev1.Topology, options RecoveryOptions) (*Manifest, error) {
+	if options.Backup == nil {
 		return nil, nil
 	}
-	manifest, err := readManifest(*backup)
-	if err == nil && (manifest.ClusterName != topology.ClusterName || len(manifest.Shards) != len(topology.Shards)-1) {
-		return nil, fmt.Errorf("backup is of cluster %q with %d shards, expected %q with %d",
-			manifest.ClusterName, len(manifest.Shards), topology.ClusterName, len(topology.Shards)-1)
+	manifest, err := readManifest(*options.Backup)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && manifest.GetFormatVersion() > format.GetReservedVersion(topology) {
+	if manifest.GetFormatVersion() > format.GetReservedVersion(topology) {
 		return nil, fmt.Errorf("backup has format version %d, but the cluster has format version %d", manifest.GetFormatVersion(), format.GetVersion(topology))
 	}
-	return manifest, err
+	return manifest, checkBackupOrigin(topology, manifest, options.AcceptsUnidentifiedBackup)
+}
+
+// checkBackupOrigin returns an error unless the backup holds an earlier state of this cluster.
+func checkBackupOrigin(topology *nodev1.Topology, manifest *Manifest, acceptsUnidentified bool) error {
+	digest, err := manifest.computeDigest()
+	switch {
+	case err != nil:
+		return err
+	case bytes.Equal(digest, topology.Restore.GetManifestDigest()):
+		// The cluster was restored from this backup, and got a new ID and possibly a new name.
+		return nil
+	case manifest.ClusterName != topology.ClusterName || len(manifest.Shards) != len(topology.Shards)-1:
+		return fmt.Errorf("backup is of cluster %q with %d shards, expected %q with %d",
+			manifest.ClusterName, len(manifest.Shards), topology.ClusterName, len(topology.Shards)-1)
+	case manifest.ClusterID == 0 && !acceptsUnidentified:
+		return fmt.Errorf("backup from %s has no cluster ID, because an earlier release wrote it; if it is of this cluster, add --accept-unidentified-backup",
+			manifest.StartTime.Format(time.RFC3339))
+	case manifest.ClusterID != 0 && manifest.ClusterID != topology.ClusterId:
+		return fmt.Errorf("backup is of another cluster: it has cluster ID %d, expected %d", manifest.ClusterID, topology.ClusterId)
+	}
+	return nil
 }
 
 // checkNodesAreLost refuses while a node that may hold the shard could return.
@@ -200,13 +257,8 @@ func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
 	return chosen
 }
 
-// Execute fences the lost stores, and replaces the planned shards. It stores surviving
-// replicas in scratch while it installs them. Each installation is atomic, so
-// an interrupted recovery loses nothing more and can be planned again.
-func (r *Recovery) Execute(ctx context.Context, client *cluster.Client, scratch Directory, onProgress cluster.ProgressFunc) error {
-	if len(r.Shards) == 0 {
-		return nil
-	}
+// executePlan fences the lost stores, and replaces the planned shards.
+func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, scratch Directory, onProgress cluster.ProgressFunc) error {
 	if err := r.fenceLostStores(ctx, client); err != nil {
 		return fmt.Errorf("fence the lost stores: %w", err)
 	}
@@ -226,21 +278,23 @@ func (r *Recovery) Execute(ctx context.Context, client *cluster.Client, scratch 
 }
 
 func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, shard ShardRecovery, source Directory) error {
-	topology := r.survey.Topology
 	switch shard.Source {
 	case SourceBackup:
 		source = *r.backup
 	case SourceReplica:
-		address, request := r.survey.GetAddress(shard.SourceNodeID), &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true}
+		request := &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true, Condition: r.newCondition(shard.SourceNodeID, shard)}
 		var progress transferProgress
 		if err := cluster.Retry(ctx, func() error {
-			_, err := copyShard(ctx, client, address, request, source, &progress)
-			return err
+			_, err := copyShard(ctx, client, r.survey.GetAddress(shard.SourceNodeID), request, source, &progress)
+			return markFinalRefusal(err)
 		}); err != nil {
 			return err
 		}
 		defer func() { _ = source.FS.Remove(source.getShardPath(shard.ShardID)) }()
 	}
-	membership := createMembership(topology, shard.NodeIDs, shard.firstReplicaID)
-	return installation{client.Connections, topology, shard.ShardID, membership, source, shard.versionGap}.installMembers(ctx, membership.Members)
+	conditions := make(map[uint32]*nodev1.RecoveryCondition)
+	for _, nodeID := range shard.NodeIDs {
+		conditions[nodeID] = r.newCondition(nodeID, shard)
+	}
+	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, shard.versionGap, conditions}.installMembers(ctx, shard.membership.Members)
 }

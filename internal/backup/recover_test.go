@@ -14,6 +14,13 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 )
 
+// waitForFiveReplicas is WaitHealthy after set-replicas, when a shard may be healthy with its former placement.
+func waitForFiveReplicas(c *clustertest.Cluster) {
+	c.WaitUntil("every shard has five replicas", func(status *cluster.Status) bool {
+		return status.Healthy && !slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) < 5 })
+	})
+}
+
 func TestRecover_RestartsShardsAndMetadataFromSurvivors(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{})
@@ -32,11 +39,18 @@ func TestRecover_RestartsShardsAndMetadataFromSurvivors(t *testing.T) {
 	c.WaitUntil("no shard has a leader", func(status *cluster.Status) bool { return len(status.LeaderlessShards) == 9 })
 	c.RequireSuccess("recover", "--lost-nodes", "2,3", "--accept-data-loss")
 	require.Equal(t, load.GetCounts(), c.ReadCounts())
+	c.WaitUntil("node 1 is the third voter", func(status *cluster.Status) bool {
+		return !slices.ContainsFunc(status.Shards, func(shard cluster.ShardStatus) bool { return len(shard.Voters) < 3 })
+	})
+	c.RequireTimeout("too few voters for its replica count", "put", "key", "value")
+	c.RequireFailure("replica count 6 exceeds node count 5", "set-replicas", "6")
+	c.RequireSuccess("set-replicas", "3")
 	c.RequireSuccess("put", "key", "value")
+	c.RequireSuccess("set-replicas", "5")
 
 	require.NoError(t, c.Restart(2))
 	c.RequireSuccess("node", "set-address", "3", c.StartEmptyNodes(1).Endpoints[0])
-	c.WaitHealthy()
+	waitForFiveReplicas(c)
 	c.RequireSuccess("verify")
 	require.Equal(t, load.GetCounts(), c.ReadCounts())
 }
@@ -53,6 +67,9 @@ func TestRecover_TakesOnlyShardsWithoutSurvivorFromBackup(t *testing.T) {
 	lost := strings.Join(clustertest.FormatIDs(lostNodeIDs...), ",")
 
 	c.RequireFailure("shard 2 has no surviving replica", "recover", "--lost-nodes", lost, "--accept-data-loss")
+	other, otherDirectory := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 5}), filepath.Join(t.TempDir(), "other")
+	other.RequireSuccess("backup", otherDirectory)
+	c.RequireFailure("backup is of another cluster", "recover", "--lost-nodes", lost, "--backup", otherDirectory, "--accept-unidentified-backup", "--accept-data-loss")
 	output := c.RequireSuccess("recover", "--lost-nodes", lost, "--backup", directory, "--accept-data-loss", "--json")
 	shards := clustertest.DecodeJSON[backup.Recovery](t, output).Shards
 	require.Len(t, shards, 1)

@@ -79,6 +79,9 @@ type Group struct {
 
 	membership *nodev1.Membership
 	members    []member
+	// lacksWriteQuorum is set while the quorum is less than a majority of replicaCount.
+	lacksWriteQuorum bool
+	replicaCount     int
 	// guests are recent senders that are not in the local membership.
 	guests []guest
 	// preferredNodeID should lead the shard.

@@ -65,8 +65,18 @@ func (g *Group) setMembership(membership *nodev1.Membership) {
 		m.id, m.storeID, m.nodeID, m.isLearner = descriptor.ReplicaId, descriptor.StoreId, descriptor.NodeId, descriptor.Learner
 	}
 	g.membership, g.members = membership, members
+	g.SetReplicaCount(g.replicaCount)
 	g.requireLinks()
 }
+
+// SetReplicaCount sets the replica count that LacksWriteQuorum refers to.
+func (g *Group) SetReplicaCount(replicaCount int) {
+	g.replicaCount, g.lacksWriteQuorum = replicaCount, !g.membership.HasWriteQuorum(replicaCount)
+}
+
+// LacksWriteQuorum reports whether an entry would commit on fewer disks than a majority of the replica
+// count, as after a recovery. Such a shard serves reads and changes its membership, but takes no writes.
+func (g *Group) LacksWriteQuorum() bool { return g.lacksWriteQuorum }
 
 func (g *Group) requireLinks() {
 	for index := range g.members {

@@ -135,11 +135,13 @@ func (s *store) installSnapshot(ctx context.Context, target *nodev1.SnapshotTarg
 	if err != nil {
 		return err
 	}
-	return s.replaceReplica(target.ShardId, installer, func(w *worker) (*nodev1.AppliedState, error) {
-		next, err := w.decideSnapshot(target, state)
-		if next != nil {
-			s.node.metrics.snapshotInstalledCount.Add(1)
-		}
-		return next, err
-	}, advance)
+	return s.snapshots.recovery.runStep(ctx, target.Condition, func() error {
+		return s.replaceReplica(target.ShardId, installer, func(w *worker) (*nodev1.AppliedState, error) {
+			next, err := w.decideSnapshot(target, state)
+			if next != nil {
+				s.node.metrics.snapshotInstalledCount.Add(1)
+			}
+			return next, err
+		}, advance)
+	})
 }

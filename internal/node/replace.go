@@ -101,7 +101,11 @@ func (w *worker) decideSnapshot(target *nodev1.SnapshotTarget, state *nodev1.App
 		}
 	case target.ReplicaId <= w.getHighestReplicaID(shard):
 		return nil, fmt.Errorf("%w: replica %d of shard %d was removed", consensus.ErrRefused, target.ReplicaId, shard)
-	case !members[index].Learner && !target.Bootstrap:
+	case target.Bootstrap:
+		if err := w.checkReplicaPosition(target.Condition, shard); err != nil {
+			return nil, err
+		}
+	case !members[index].Learner:
 		// A voter that is missing may have voted and acknowledged entries, so it must not return empty.
 		return nil, fmt.Errorf("%w: replica %d of shard %d is a voter, but this store does not have it", consensus.ErrRefused, target.ReplicaId, shard)
 	}

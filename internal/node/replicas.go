@@ -65,7 +65,12 @@ func (s *store) getPreferredNode(shard uint32) uint32 {
 }
 
 func (s *store) applyPlacement(hosted *hostedReplica) {
-	placement := s.node.LoadTopology().Shards[hosted.GetShard()]
+	topology := s.node.LoadTopology()
+	placement := topology.Shards[hosted.GetShard()]
+	// The metadata group must store the plan that repairs it, and every node keeps a copy of the topology.
+	if hosted.GetShard() != keyspace.MetadataShard {
+		hosted.SetReplicaCount(topology.GetEffectiveReplicaCount(hosted.GetShard()))
+	}
 	hosted.SetPreferredNode(placement.NodeIds[0])
 	hosted.SetConcentrated(placement.IsConcentrated)
 }

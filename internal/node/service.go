@@ -22,13 +22,15 @@ type service struct {
 	node *Node
 }
 
-// convertError returns FailedPrecondition for a refusal, and Unavailable for what a retry may fix.
+// convertError returns FailedPrecondition for a refusal, Aborted for an outdated step of a recovery, and Unavailable for what a retry may fix.
 func convertError(err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, consensus.ErrRefused), errors.Is(err, consensus.ErrNotLeader):
 		return status.Error(codes.FailedPrecondition, err.Error())
+	case errors.Is(err, errConditionFailed):
+		return status.Error(codes.Aborted, err.Error())
 	default:
 		return status.Error(codes.Unavailable, err.Error())
 	}
@@ -153,7 +155,14 @@ func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_Rea
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err
 		}
-		captureState := (*worker).captureWholeLog
+		captureState := func(w *worker, hosted *hostedReplica) (capture, error) {
+			if request.Condition != nil {
+				if err := w.checkReplicaPosition(request.Condition, request.ShardId); err != nil {
+					return capture{}, err
+				}
+			}
+			return w.captureWholeLog(hosted)
+		}
 		if !request.Local {
 			captureState = (*worker).captureReplica
 			if err := v.node.confirmLeadership(ctx, request.ShardId); err != nil {
@@ -175,7 +184,8 @@ func (n *Node) confirmLeadership(ctx context.Context, shard uint32) error {
 		switch {
 		case failure == nil:
 			return nil
-		case failure.Reason == request.ReasonThrottled, failure.Reason == request.ReasonCommitStalled:
+		case failure.Reason == request.ReasonThrottled, failure.Reason == request.ReasonCommitStalled,
+			failure.Reason == request.ReasonNoMajority && barrier.Type != request.Get:
 			// A shard that takes no writes still confirms a read. Its records keep their deadlines.
 			barrier = &onelogv1.Operation{Type: request.Get, Key: barrier.Key}
 		case failure.Code != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:

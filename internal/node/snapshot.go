@@ -37,6 +37,7 @@ type snapshotLimits struct {
 	// replacing holds the IDs of the shards whose state is being replaced.
 	replacing *sync.Map
 	sources   *sourceCounts
+	recovery  *recoveryGuard
 }
 
 func newSnapshotLimits(transferRate, checksumRate int64) snapshotLimits {
@@ -44,7 +45,7 @@ func newSnapshotLimits(transferRate, checksumRate int64) snapshotLimits {
 		sendSlots: semaphore.NewWeighted(maxSnapshotCount), receiveSlots: semaphore.NewWeighted(maxSnapshotCount),
 		sendRate: snapshot.NewLimiter(transferRate), receiveRate: snapshot.NewLimiter(transferRate),
 		checksumSlots: semaphore.NewWeighted(maxSnapshotCount), checksumRate: snapshot.NewLimiter(checksumRate),
-		replacing: &sync.Map{}, sources: &sourceCounts{counts: map[uint32]int{}},
+		replacing: &sync.Map{}, sources: &sourceCounts{counts: map[uint32]int{}}, recovery: newRecoveryGuard(),
 	}
 }
 

@@ -43,6 +43,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
+	status.RecoveryId = s.snapshots.recovery.recoveryID.Load()
 	status.TableBytes, status.Load = tables.TableBytes, s.getLoad()
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())

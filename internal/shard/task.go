@@ -125,6 +125,9 @@ func (s *Shard) startTask(task *Task) {
 		s.redirectTask(task, 0)
 	case s.leader != nil && !s.HasLiveMajority():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority, fmt.Sprintf("shard %d has no live majority", s.GetShard())))
+	case s.LacksWriteQuorum() && task.IsWrite():
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority,
+			fmt.Sprintf("shard %d has too few voters for its replica count: replace the lost nodes, or run onelog set-replicas", s.GetShard())))
 	case task.IsWrite() && s.leader != nil && s.leader.isStalled():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonCommitStalled, fmt.Sprintf("a majority of shard %d cannot append, because its disks are full or stalled: see onelog status", s.GetShard())))
 	case task.IsWrite() && s.refusesWrites && s.IsThrottled():

@@ -261,8 +261,18 @@ var mutations = append([]mutation{
 		tests:        []testName{nameSimulationTest("TestCopiedDisks_HaveNoEffectOnTheOriginalCluster/other_addresses")},
 	},
 	{
+		name:         "recover_beside_a_later_recovery",
+		replacements: []replacement{{"internal/node/recovery_condition.go", "g.checkRecoveryID(condition.RecoveryId); err != nil", "g.checkRecoveryID(condition.RecoveryId); false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRecover_ThatAnotherOneHasBegunAfterInstallsNothing"}},
+	},
+	{
+		name:         "write_with_a_small_quorum",
+		replacements: []replacement{{"internal/shard/task.go", "s.LacksWriteQuorum() && task.IsWrite()", "false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRecover_TakesNoWriteUntilTheQuorumIsThree"}},
+	},
+	{
 		name:         "recover_applied_entries_only",
-		replacements: []replacement{{"internal/node/service.go", "(*worker).captureWholeLog", "(*worker).captureReplica"}},
+		replacements: []replacement{{"internal/node/service.go", "w.captureWholeLog(hosted)", "w.captureReplica(hosted)"}},
 		tests:        []testName{{"internal/backup", "TestRecover_KeepsUnappliedEntriesOfBestLog"}},
 	},
 	{

@@ -33,7 +33,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	var finished []uint32
 	if !now.Before(p.nextPublishTime) {
 		for id, target := range p.plan.Targets {
-			if p.hasVoters(&p.shards[id], target.NodeIds) {
+			if p.hasVoters(&p.shards[id], target.NodeIds) && p.hasServingMajority(target.NodeIds) {
 				finished = append(finished, id)
 			}
 		}
@@ -71,6 +71,18 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	return plan
 }
 
+// hasServingMajority keeps clients from being routed to nodes that are down. The
+// target of a lower replica count may consist of such nodes, which are voters already.
+func (p *Planner) hasServingMajority(nodeIDs []uint32) bool {
+	servingCount := 0
+	for _, nodeID := range nodeIDs {
+		if p.nodes[nodeID].isServing() {
+			servingCount++
+		}
+	}
+	return 2*servingCount > len(nodeIDs)
+}
+
 // isDestinationConcentrated returns the present arrangement of the copyset that a shard moves to, or of the shard if that copyset is new.
 func (p *Planner) isDestinationConcentrated(shardID uint32) bool {
 	key := placement.GetCopysetKey(p.plan.Targets[shardID].NodeIds)
@@ -92,7 +104,9 @@ func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescrip
 	for index, current := range descriptors {
 		node, next := p.nodes[current.Id], current.CloneVT()
 		p.adoptStore(node, next)
-		isOverdue := !node.downSince.IsZero() && now.Sub(node.downSince) >= p.replacementDelay
+		// A store that a recovery declared lost never returns, and its shards may refuse writes until it is replaced.
+		isLost := node.status == nil && slices.Contains(p.plan.Topology.LostStoreIds, current.StoreId)
+		isOverdue := !node.downSince.IsZero() && (isLost || now.Sub(node.downSince) >= p.replacementDelay)
 		switch {
 		case current.State == nodev1.NodeDescriptor_STATE_DEAD && node.isActive():
 			next.State = nodev1.NodeDescriptor_STATE_ACTIVE

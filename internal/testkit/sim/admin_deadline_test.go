@@ -326,7 +326,7 @@ func TestAdminRecover_WaitsForSilentNodesAndRefusesALostOneThatAnswersLate(t *te
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		s.hideFromAdmin(s.nodes[:3]...)
 		s.requireSuccessAfterOutage(s.healNetwork, func(ctx context.Context) error {
-			recovery, err := backup.PlanRecovery(ctx, admin, nil, nil)
+			recovery, err := backup.PlanRecovery(ctx, admin, backup.RecoveryOptions{})
 			if err == nil && len(recovery.Shards) > 0 {
 				return fmt.Errorf("the plan recovers %v", recovery.Shards)
 			}
@@ -342,7 +342,7 @@ func TestAdminRecover_WaitsForSilentNodesAndRefusesALostOneThatAnswersLate(t *te
 			}
 			s.startNodes()
 		})()
-		_, err := backup.PlanRecovery(s.newAdminContext(), admin, []uint32{1, 2, 3}, nil)
+		_, err := backup.PlanRecovery(s.newAdminContext(), admin, backup.RecoveryOptions{LostNodeIDs: []uint32{1, 2, 3}})
 		require.ErrorContains(s.t, err, "is named as lost, but is running")
 	})
 }

@@ -146,10 +146,10 @@ func (s *simulation) recoverFromReplicas() {
 	clear(s.monitor.leaders) // A recovered shard repeats terms.
 	s.monitor.mutex.Unlock()
 	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
-		recovery, err := backup.PlanRecovery(ctx, admin, nil, nil)
+		recovery, err := backup.Recover(ctx, admin, backup.RecoveryOptions{}, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
 		require.NoError(s.t, err)
 		require.NotEmpty(s.t, recovery.Shards)
-		return recovery.Execute(ctx, admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
+		return nil
 	}))
 }
 

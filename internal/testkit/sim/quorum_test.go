@@ -19,6 +19,8 @@ import (
 // shrinks the metadata group if no other node can take its replica.
 func (s *simulation) getReplicaCount(shard uint32) int {
 	switch {
+	case s.mayHaveSmallQuorums.Load():
+		return 1
 	case shard != keyspace.MetadataShard:
 		return s.options.replicaCount
 	case s.mayHaveDrains.Load():

@@ -353,6 +353,50 @@ func (x *FenceStoresRequest) GetStoreIds() []uint64 {
 	return nil
 }
 
+type SetReplicaCountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount  uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicaCountRequest) Reset() {
+	*x = SetReplicaCountRequest{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicaCountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicaCountRequest) ProtoMessage() {}
+
+func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicaCountRequest.ProtoReflect.Descriptor instead.
+func (*SetReplicaCountRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 var File_onelog_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_onelog_admin_v1_admin_proto_rawDesc = "" +
@@ -379,7 +423,9 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\"1\n" +
 	"\x12FenceStoresRequest\x12\x1b\n" +
-	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds2\xfd\x03\n" +
+	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"=\n" +
+	"\x16SetReplicaCountRequest\x12#\n" +
+	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount2\xd0\x04\n" +
 	"\x05Admin\x12A\n" +
 	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
 	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
@@ -388,7 +434,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"DrainNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12D\n" +
 	"\vRemoveNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12O\n" +
 	"\x0eSetNodeAddress\x12&.onelog.admin.v1.SetNodeAddressRequest\x1a\x15.onelog.admin.v1.Plan\x12I\n" +
-	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.PlanB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
+	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.Plan\x12Q\n" +
+	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.PlanB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
 
 var (
 	file_onelog_admin_v1_admin_proto_rawDescOnce sync.Once
@@ -402,25 +449,26 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
-	(*Plan)(nil),                  // 0: onelog.admin.v1.Plan
-	(*GetPlanRequest)(nil),        // 1: onelog.admin.v1.GetPlanRequest
-	(*ReconcileRequest)(nil),      // 2: onelog.admin.v1.ReconcileRequest
-	(*AddNodesRequest)(nil),       // 3: onelog.admin.v1.AddNodesRequest
-	(*NodeSelection)(nil),         // 4: onelog.admin.v1.NodeSelection
-	(*SetNodeAddressRequest)(nil), // 5: onelog.admin.v1.SetNodeAddressRequest
-	(*FenceStoresRequest)(nil),    // 6: onelog.admin.v1.FenceStoresRequest
-	nil,                           // 7: onelog.admin.v1.Plan.TargetsEntry
-	nil,                           // 8: onelog.admin.v1.Plan.SaturationRatesEntry
-	(*v1.Topology)(nil),           // 9: onelog.node.v1.Topology
-	(*v1.Placement)(nil),          // 10: onelog.node.v1.Placement
+	(*Plan)(nil),                   // 0: onelog.admin.v1.Plan
+	(*GetPlanRequest)(nil),         // 1: onelog.admin.v1.GetPlanRequest
+	(*ReconcileRequest)(nil),       // 2: onelog.admin.v1.ReconcileRequest
+	(*AddNodesRequest)(nil),        // 3: onelog.admin.v1.AddNodesRequest
+	(*NodeSelection)(nil),          // 4: onelog.admin.v1.NodeSelection
+	(*SetNodeAddressRequest)(nil),  // 5: onelog.admin.v1.SetNodeAddressRequest
+	(*FenceStoresRequest)(nil),     // 6: onelog.admin.v1.FenceStoresRequest
+	(*SetReplicaCountRequest)(nil), // 7: onelog.admin.v1.SetReplicaCountRequest
+	nil,                            // 8: onelog.admin.v1.Plan.TargetsEntry
+	nil,                            // 9: onelog.admin.v1.Plan.SaturationRatesEntry
+	(*v1.Topology)(nil),            // 10: onelog.node.v1.Topology
+	(*v1.Placement)(nil),           // 11: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	9,  // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	7,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	8,  // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	10, // 3: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	10, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	8,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	9,  // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
+	11, // 3: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
 	1,  // 4: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
 	2,  // 5: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
 	3,  // 6: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
@@ -428,15 +476,17 @@ var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	4,  // 8: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
 	5,  // 9: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
 	6,  // 10: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
-	0,  // 11: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 12: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 13: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 14: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 15: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 16: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 17: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	7,  // 11: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
+	0,  // 12: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 13: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 14: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 15: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 16: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 17: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 18: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -453,7 +503,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

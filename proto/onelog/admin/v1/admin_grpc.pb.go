@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetPlan_FullMethodName        = "/onelog.admin.v1.Admin/GetPlan"
-	Admin_Reconcile_FullMethodName      = "/onelog.admin.v1.Admin/Reconcile"
-	Admin_AddNodes_FullMethodName       = "/onelog.admin.v1.Admin/AddNodes"
-	Admin_DrainNodes_FullMethodName     = "/onelog.admin.v1.Admin/DrainNodes"
-	Admin_RemoveNodes_FullMethodName    = "/onelog.admin.v1.Admin/RemoveNodes"
-	Admin_SetNodeAddress_FullMethodName = "/onelog.admin.v1.Admin/SetNodeAddress"
-	Admin_FenceStores_FullMethodName    = "/onelog.admin.v1.Admin/FenceStores"
+	Admin_GetPlan_FullMethodName         = "/onelog.admin.v1.Admin/GetPlan"
+	Admin_Reconcile_FullMethodName       = "/onelog.admin.v1.Admin/Reconcile"
+	Admin_AddNodes_FullMethodName        = "/onelog.admin.v1.Admin/AddNodes"
+	Admin_DrainNodes_FullMethodName      = "/onelog.admin.v1.Admin/DrainNodes"
+	Admin_RemoveNodes_FullMethodName     = "/onelog.admin.v1.Admin/RemoveNodes"
+	Admin_SetNodeAddress_FullMethodName  = "/onelog.admin.v1.Admin/SetNodeAddress"
+	Admin_FenceStores_FullMethodName     = "/onelog.admin.v1.Admin/FenceStores"
+	Admin_SetReplicaCount_FullMethodName = "/onelog.admin.v1.Admin/SetReplicaCount"
 )
 
 // AdminClient is the client API for Admin service.
@@ -48,8 +49,10 @@ type AdminClient interface {
 	RemoveNodes(ctx context.Context, in *NodeSelection, opts ...grpc.CallOption) (*Plan, error)
 	// SetNodeAddress points a node ID at another client address.
 	SetNodeAddress(ctx context.Context, in *SetNodeAddressRequest, opts ...grpc.CallOption) (*Plan, error)
-	// FenceStores adds to the topology's lost_store_ids.
+	// FenceStores adds to the topology's lost_store_ids. It refuses a store that is serving.
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error)
+	// SetReplicaCount changes the number of replicas of every data shard.
+	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error)
 }
 
 type adminClient struct {
@@ -130,6 +133,16 @@ func (c *adminClient) FenceStores(ctx context.Context, in *FenceStoresRequest, o
 	return out, nil
 }
 
+func (c *adminClient) SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Plan)
+	err := c.cc.Invoke(ctx, Admin_SetReplicaCount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -150,8 +163,10 @@ type AdminServer interface {
 	RemoveNodes(context.Context, *NodeSelection) (*Plan, error)
 	// SetNodeAddress points a node ID at another client address.
 	SetNodeAddress(context.Context, *SetNodeAddressRequest) (*Plan, error)
-	// FenceStores adds to the topology's lost_store_ids.
+	// FenceStores adds to the topology's lost_store_ids. It refuses a store that is serving.
 	FenceStores(context.Context, *FenceStoresRequest) (*Plan, error)
+	// SetReplicaCount changes the number of replicas of every data shard.
+	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -182,6 +197,9 @@ func (UnimplementedAdminServer) SetNodeAddress(context.Context, *SetNodeAddressR
 }
 func (UnimplementedAdminServer) FenceStores(context.Context, *FenceStoresRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method FenceStores not implemented")
+}
+func (UnimplementedAdminServer) SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetReplicaCount not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -330,6 +348,24 @@ func _Admin_FenceStores_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetReplicaCount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetReplicaCountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetReplicaCount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetReplicaCount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetReplicaCount(ctx, req.(*SetReplicaCountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -364,6 +400,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FenceStores",
 			Handler:    _Admin_FenceStores_Handler,
+		},
+		{
+			MethodName: "SetReplicaCount",
+			Handler:    _Admin_SetReplicaCount_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -11,11 +11,31 @@ func (x *Member) IsPlaceholder() bool { return x.NodeId == PlaceholderNodeID }
 // CanDropVoter reports whether the quorum of one voter fewer is unchanged, or
 // still at least a majority of replicaCount.
 func (x *Membership) CanDropVoter(replicaCount int) bool {
-	voterCount := 0
+	voterCount := x.countVoters()
+	return (voterCount-1)/2 >= min(voterCount, replicaCount)/2
+}
+
+func (x *Membership) countVoters() (voterCount int) {
 	for _, member := range x.GetMembers() {
 		if !member.Learner {
 			voterCount++
 		}
 	}
-	return (voterCount-1)/2 >= min(voterCount, replicaCount)/2
+	return voterCount
+}
+
+// HasWriteQuorum reports whether the quorum is at least a majority of replicaCount.
+func (x *Membership) HasWriteQuorum(replicaCount int) bool {
+	return x.countVoters()/2 >= replicaCount/2
+}
+
+// GetEffectiveReplicaCount returns the replica count of which a majority must store a data
+// shard's writes. A lower count applies at once, and a higher one when the shard has been moved.
+func (x *Topology) GetEffectiveReplicaCount(shardID uint32) int {
+	return min(int(x.ReplicaCount), len(x.Shards[shardID].NodeIds))
+}
+
+// GetPosition returns the replica's ID and the end of its log.
+func (x *ReplicaStatus) GetPosition() *ReplicaPosition {
+	return &ReplicaPosition{ReplicaId: x.ReplicaId, LastIndex: x.LastIndex, LastTerm: x.LastTerm}
 }

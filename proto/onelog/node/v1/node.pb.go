@@ -1337,7 +1337,9 @@ type NodeStatus struct {
 	// Absent without an open store.
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
 	// Why the node counts as slower than its peers, and therefore yields its leaderships.
-	SlowReason    string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	SlowReason string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// The only recovery whose steps the store accepts. 0 after a start.
+	RecoveryId    uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1505,13 @@ func (x *NodeStatus) GetSlowReason() string {
 		return x.SlowReason
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
 }
 
 // Load holds counters since the store was opened. The increase of a busy time,
@@ -1968,19 +1977,240 @@ func (x *TrustDiskRequest) GetShardIds() []uint32 {
 	return nil
 }
 
+type BeginRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	RecoveryId    uint64                 `protobuf:"varint,2,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRecoveryRequest) Reset() {
+	*x = BeginRecoveryRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRecoveryRequest) ProtoMessage() {}
+
+func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BeginRecoveryRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *BeginRecoveryRequest) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
+}
+
+// RecoveryCondition is the state of one store from which a step of a recovery
+// was planned. The store answers ABORTED if it has changed.
+type RecoveryCondition struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryId uint64                 `protobuf:"varint,1,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// By shard ID.
+	Replicas      map[uint32]*ReplicaPosition `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryCondition) Reset() {
+	*x = RecoveryCondition{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryCondition) ProtoMessage() {}
+
+func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
+func (*RecoveryCondition) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecoveryCondition) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
+}
+
+func (x *RecoveryCondition) GetReplicas() map[uint32]*ReplicaPosition {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaPosition) Reset() {
+	*x = ReplicaPosition{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaPosition) ProtoMessage() {}
+
+func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
+func (*ReplicaPosition) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReplicaPosition) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaPosition) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaPosition) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+type SetRecoveryTopologyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Condition     *RecoveryCondition     `protobuf:"bytes,1,opt,name=condition,proto3" json:"condition,omitempty"`
+	Topology      *Topology              `protobuf:"bytes,2,opt,name=topology,proto3" json:"topology,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRecoveryTopologyRequest) Reset() {
+	*x = SetRecoveryTopologyRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRecoveryTopologyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRecoveryTopologyRequest) ProtoMessage() {}
+
+func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
+func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *SetRecoveryTopologyRequest) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
 type ShardRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	// ReadShard only: streams the local replica's state after its last log entry,
 	// which may be stale or uncommitted. It needs no leader and no majority.
-	Local         bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	Local bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	// With local only.
+	Condition     *RecoveryCondition `protobuf:"bytes,10,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2222,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2235,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -2022,6 +2252,13 @@ func (x *ShardRequest) GetLocal() bool {
 	return false
 }
 
+func (x *ShardRequest) GetCondition() *RecoveryCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 type SnapshotTarget struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -2032,15 +2269,17 @@ type SnapshotTarget struct {
 	// Only restore and the recovery of a lost majority set it.
 	Bootstrap bool `protobuf:"varint,5,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// Replicas that the receiver may read instead, and the lowest index that is of use.
-	Sources       []*Member `protobuf:"bytes,6,rep,name=sources,proto3" json:"sources,omitempty"`
-	MinIndex      uint64    `protobuf:"varint,7,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	Sources  []*Member `protobuf:"bytes,6,rep,name=sources,proto3" json:"sources,omitempty"`
+	MinIndex uint64    `protobuf:"varint,7,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// With bootstrap only. The snapshot replaces no replica that this does not name.
+	Condition     *RecoveryCondition `protobuf:"bytes,10,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2291,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2304,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -2117,6 +2356,13 @@ func (x *SnapshotTarget) GetMinIndex() uint64 {
 	return 0
 }
 
+func (x *SnapshotTarget) GetCondition() *RecoveryCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 type InstallProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver reads one of the sources. It repeats this message while it makes progress.
@@ -2127,7 +2373,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2385,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2398,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -2174,7 +2420,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2432,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2445,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -2243,7 +2489,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2501,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2514,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -2308,7 +2554,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2566,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2579,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -2381,7 +2627,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2639,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2652,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -2434,7 +2680,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2692,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2705,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -2601,7 +2847,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"waitReason\x12\x1e\n" +
 	"\n" +
 	"divergence\x18\x1a \x01(\tR\n" +
-	"divergence\"\xb3\a\n" +
+	"divergence\"\xd4\a\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -2626,7 +2872,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0fcluster_time_ms\x18\x11 \x01(\x04R\rclusterTimeMs\x12(\n" +
 	"\x04load\x18\x12 \x01(\v2\x14.onelog.node.v1.LoadR\x04load\x12\x1f\n" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
-	"slowReason\x1a;\n" +
+	"slowReason\x12\x1f\n" +
+	"\vrecovery_id\x18( \x01(\x04R\n" +
+	"recoveryId\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
@@ -2676,10 +2924,32 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"J\n" +
 	"\x10TrustDiskRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
-	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\"?\n" +
+	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\"R\n" +
+	"\x14BeginRecoveryRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
+	"\vrecovery_id\x18\x02 \x01(\x04R\n" +
+	"recoveryId\"\xdf\x01\n" +
+	"\x11RecoveryCondition\x12\x1f\n" +
+	"\vrecovery_id\x18\x01 \x01(\x04R\n" +
+	"recoveryId\x12K\n" +
+	"\breplicas\x18\x02 \x03(\v2/.onelog.node.v1.RecoveryCondition.ReplicasEntryR\breplicas\x1a\\\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.onelog.node.v1.ReplicaPositionR\x05value:\x028\x01\"l\n" +
+	"\x0fReplicaPosition\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\x93\x01\n" +
+	"\x1aSetRecoveryTopologyRequest\x12?\n" +
+	"\tcondition\x18\x01 \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\x124\n" +
+	"\btopology\x18\x02 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\"\x80\x01\n" +
 	"\fShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"\xf1\x01\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
+	"\tcondition\x18\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xb2\x02\n" +
 	"\x0eSnapshotTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -2689,7 +2959,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12\x1c\n" +
 	"\tbootstrap\x18\x05 \x01(\bR\tbootstrap\x120\n" +
 	"\asources\x18\x06 \x03(\v2\x16.onelog.node.v1.MemberR\asources\x12\x1b\n" +
-	"\tmin_index\x18\a \x01(\x04R\bminIndex\"0\n" +
+	"\tmin_index\x18\a \x01(\x04R\bminIndex\x12?\n" +
+	"\tcondition\x18\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"0\n" +
 	"\x0fInstallProgress\x12\x1d\n" +
 	"\n" +
 	"is_pulling\x18\x01 \x01(\bR\tisPulling\"\x7f\n" +
@@ -2718,7 +2990,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf2\t\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\x9a\v\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -2730,7 +3002,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fEraseReplica\x12#.onelog.node.v1.EraseReplicaRequest\x1a\x15.onelog.node.v1.Empty\x12F\n" +
 	"\n" +
 	"EraseStore\x12!.onelog.node.v1.EraseStoreRequest\x1a\x15.onelog.node.v1.Empty\x12D\n" +
-	"\tTrustDisk\x12 .onelog.node.v1.TrustDiskRequest\x1a\x15.onelog.node.v1.Empty\x12U\n" +
+	"\tTrustDisk\x12 .onelog.node.v1.TrustDiskRequest\x1a\x15.onelog.node.v1.Empty\x12L\n" +
+	"\rBeginRecovery\x12$.onelog.node.v1.BeginRecoveryRequest\x1a\x15.onelog.node.v1.Empty\x12X\n" +
+	"\x13SetRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12U\n" +
 	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
 	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12K\n" +
 	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12J\n" +
@@ -2752,7 +3026,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -2778,15 +3052,20 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*EraseReplicaRequest)(nil),         // 21: onelog.node.v1.EraseReplicaRequest
 	(*EraseStoreRequest)(nil),           // 22: onelog.node.v1.EraseStoreRequest
 	(*TrustDiskRequest)(nil),            // 23: onelog.node.v1.TrustDiskRequest
-	(*ShardRequest)(nil),                // 24: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 25: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 26: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 27: onelog.node.v1.ReplicaRequest
-	(*EntryBatch)(nil),                  // 28: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 29: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 30: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 31: onelog.node.v1.Checksum
-	nil,                                 // 32: onelog.node.v1.NodeStatus.CountersEntry
+	(*BeginRecoveryRequest)(nil),        // 24: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 25: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 26: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 27: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 28: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 29: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 30: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 31: onelog.node.v1.ReplicaRequest
+	(*EntryBatch)(nil),                  // 32: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 33: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 34: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 35: onelog.node.v1.Checksum
+	nil,                                 // 36: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 37: onelog.node.v1.RecoveryCondition.ReplicasEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -2802,53 +3081,63 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	1,  // 10: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	4,  // 11: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	15, // 12: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	32, // 13: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	36, // 13: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	17, // 14: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	6,  // 15: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 16: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	9,  // 17: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	8,  // 18: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	25, // 19: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	10, // 20: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	14, // 21: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	18, // 22: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	18, // 23: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	6,  // 24: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 25: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	19, // 26: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	20, // 27: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	21, // 28: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	22, // 29: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	23, // 30: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	29, // 31: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	27, // 32: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	27, // 33: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	24, // 34: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	24, // 35: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	30, // 36: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 37: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	16, // 38: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 39: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 40: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 41: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	6,  // 42: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	9,  // 43: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 44: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 45: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 46: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 47: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	26, // 48: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	29, // 49: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	28, // 50: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	29, // 51: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	31, // 52: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	31, // 53: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 54: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	38, // [38:55] is the sub-list for method output_type
-	21, // [21:38] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	37, // 18: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	25, // 19: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	6,  // 20: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	25, // 21: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 22: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	25, // 23: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	29, // 24: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	10, // 25: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	26, // 26: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	14, // 27: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	18, // 28: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	18, // 29: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	6,  // 30: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 31: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	19, // 32: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	20, // 33: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	21, // 34: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	22, // 35: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	23, // 36: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	24, // 37: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	27, // 38: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	33, // 39: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	31, // 40: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	31, // 41: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	28, // 42: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	28, // 43: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	34, // 44: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 45: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	16, // 46: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 47: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 48: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 49: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	6,  // 50: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	9,  // 51: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 52: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 53: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 54: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 55: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 56: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 57: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	30, // 58: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	33, // 59: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	32, // 60: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	33, // 61: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	35, // 62: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	35, // 63: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 64: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	46, // [46:65] is the sub-list for method output_type
+	27, // [27:46] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -2862,7 +3151,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,23 +19,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Node_GetStatus_FullMethodName          = "/onelog.node.v1.Node/GetStatus"
-	Node_PrepareJoin_FullMethodName        = "/onelog.node.v1.Node/PrepareJoin"
-	Node_Join_FullMethodName               = "/onelog.node.v1.Node/Join"
-	Node_SetTopology_FullMethodName        = "/onelog.node.v1.Node/SetTopology"
-	Node_GetTopology_FullMethodName        = "/onelog.node.v1.Node/GetTopology"
-	Node_ChangeMembership_FullMethodName   = "/onelog.node.v1.Node/ChangeMembership"
-	Node_TransferLeadership_FullMethodName = "/onelog.node.v1.Node/TransferLeadership"
-	Node_EraseReplica_FullMethodName       = "/onelog.node.v1.Node/EraseReplica"
-	Node_EraseStore_FullMethodName         = "/onelog.node.v1.Node/EraseStore"
-	Node_TrustDisk_FullMethodName          = "/onelog.node.v1.Node/TrustDisk"
-	Node_InstallSnapshot_FullMethodName    = "/onelog.node.v1.Node/InstallSnapshot"
-	Node_ReadReplica_FullMethodName        = "/onelog.node.v1.Node/ReadReplica"
-	Node_ReadLogTail_FullMethodName        = "/onelog.node.v1.Node/ReadLogTail"
-	Node_ReadShard_FullMethodName          = "/onelog.node.v1.Node/ReadShard"
-	Node_StartChecksum_FullMethodName      = "/onelog.node.v1.Node/StartChecksum"
-	Node_GetChecksum_FullMethodName        = "/onelog.node.v1.Node/GetChecksum"
-	Node_AcceptWallClock_FullMethodName    = "/onelog.node.v1.Node/AcceptWallClock"
+	Node_GetStatus_FullMethodName           = "/onelog.node.v1.Node/GetStatus"
+	Node_PrepareJoin_FullMethodName         = "/onelog.node.v1.Node/PrepareJoin"
+	Node_Join_FullMethodName                = "/onelog.node.v1.Node/Join"
+	Node_SetTopology_FullMethodName         = "/onelog.node.v1.Node/SetTopology"
+	Node_GetTopology_FullMethodName         = "/onelog.node.v1.Node/GetTopology"
+	Node_ChangeMembership_FullMethodName    = "/onelog.node.v1.Node/ChangeMembership"
+	Node_TransferLeadership_FullMethodName  = "/onelog.node.v1.Node/TransferLeadership"
+	Node_EraseReplica_FullMethodName        = "/onelog.node.v1.Node/EraseReplica"
+	Node_EraseStore_FullMethodName          = "/onelog.node.v1.Node/EraseStore"
+	Node_TrustDisk_FullMethodName           = "/onelog.node.v1.Node/TrustDisk"
+	Node_BeginRecovery_FullMethodName       = "/onelog.node.v1.Node/BeginRecovery"
+	Node_SetRecoveryTopology_FullMethodName = "/onelog.node.v1.Node/SetRecoveryTopology"
+	Node_InstallSnapshot_FullMethodName     = "/onelog.node.v1.Node/InstallSnapshot"
+	Node_ReadReplica_FullMethodName         = "/onelog.node.v1.Node/ReadReplica"
+	Node_ReadLogTail_FullMethodName         = "/onelog.node.v1.Node/ReadLogTail"
+	Node_ReadShard_FullMethodName           = "/onelog.node.v1.Node/ReadShard"
+	Node_StartChecksum_FullMethodName       = "/onelog.node.v1.Node/StartChecksum"
+	Node_GetChecksum_FullMethodName         = "/onelog.node.v1.Node/GetChecksum"
+	Node_AcceptWallClock_FullMethodName     = "/onelog.node.v1.Node/AcceptWallClock"
 )
 
 // NodeClient is the client API for Node service.
@@ -67,6 +69,11 @@ type NodeClient interface {
 	// TrustDisk lets the replicas with a wait_reason vote without evidence that the
 	// disk is current. If it is old, acknowledged writes may be lost.
 	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*Empty, error)
+	// BeginRecovery raises the store's recovery_id, once the steps of the previous
+	// recovery have ended. It answers ABORTED if the store has a higher one.
+	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*Empty, error)
+	// SetRecoveryTopology is SetTopology under a condition.
+	SetRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
 	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, InstallProgress], error)
@@ -188,6 +195,26 @@ func (c *nodeClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Node_TrustDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeClient) BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_BeginRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeClient) SetRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_SetRecoveryTopology_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -323,6 +350,11 @@ type NodeServer interface {
 	// TrustDisk lets the replicas with a wait_reason vote without evidence that the
 	// disk is current. If it is old, acknowledged writes may be lost.
 	TrustDisk(context.Context, *TrustDiskRequest) (*Empty, error)
+	// BeginRecovery raises the store's recovery_id, once the steps of the previous
+	// recovery have ended. It answers ABORTED if the store has a higher one.
+	BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error)
+	// SetRecoveryTopology is SetTopology under a condition.
+	SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error)
 	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
 	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
 	InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, InstallProgress]) error
@@ -379,6 +411,12 @@ func (UnimplementedNodeServer) EraseStore(context.Context, *EraseStoreRequest) (
 }
 func (UnimplementedNodeServer) TrustDisk(context.Context, *TrustDiskRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
+}
+func (UnimplementedNodeServer) BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginRecovery not implemented")
+}
+func (UnimplementedNodeServer) SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRecoveryTopology not implemented")
 }
 func (UnimplementedNodeServer) InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, InstallProgress]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
@@ -602,6 +640,42 @@ func _Node_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_BeginRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).BeginRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_BeginRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).BeginRecovery(ctx, req.(*BeginRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Node_SetRecoveryTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRecoveryTopologyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).SetRecoveryTopology(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_SetRecoveryTopology_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).SetRecoveryTopology(ctx, req.(*SetRecoveryTopologyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(NodeServer).InstallSnapshot(&grpc.GenericServerStream[SnapshotChunk, InstallProgress]{ServerStream: stream})
 }
@@ -742,6 +816,14 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TrustDisk",
 			Handler:    _Node_TrustDisk_Handler,
+		},
+		{
+			MethodName: "BeginRecovery",
+			Handler:    _Node_BeginRecovery_Handler,
+		},
+		{
+			MethodName: "SetRecoveryTopology",
+			Handler:    _Node_SetRecoveryTopology_Handler,
 		},
 		{
 			MethodName: "StartChecksum",

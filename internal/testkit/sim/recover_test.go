@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// loseMajority replaces the disks of machines, which stay down, and suspends the invariants that a recovery breaks.
+func (s *simulation) loseMajority(machines ...*simNode) {
+	s.mayHaveSmallQuorums.Store(true)
+	for _, machine := range machines {
+		machine.loseDisk()
+	}
+	s.monitor.mutex.Lock()
+	defer s.monitor.mutex.Unlock()
+	clear(s.monitor.leaders)
+	for _, machine := range machines {
+		s.monitor.damagedNodes[machine] = true
+	}
+}
+
+func (s *simulation) recoverShards(admin *cluster.Client, lost ...*simNode) error {
+	var options backup.RecoveryOptions
+	for _, machine := range lost {
+		options.LostNodeIDs = append(options.LostNodeIDs, machine.id)
+	}
+	_, err := backup.Recover(s.newAdminContext(), admin, options, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
+	return err
+}
+
+func (s *simulation) setReplicaCount(replicaCount uint32) {
+	s.mayHaveSmallQuorums.Store(true)
+	require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.SetReplicaCount(ctx, &adminv1.SetReplicaCountRequest{ReplicaCount: replicaCount})
+	}))
+}
+
+// startDelayedRecovery returns once a recovery waits to call method on any of recipients. finish ends the delay.
+func (s *simulation) startDelayedRecovery(method string, recipients, lost []*simNode) (finish func() error) {
+	isWaiting, isReleased, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	reportWaiting := sync.OnceFunc(func() { close(isWaiting) })
+	admin := s.requireAdminClient(func(address string) (*grpc.ClientConn, error) {
+		delayCall := func(calledMethod string) {
+			if calledMethod == method && slices.ContainsFunc(recipients, func(machine *simNode) bool { return machine.getClientAddress() == address }) {
+				reportWaiting()
+				select {
+				case <-isReleased:
+				case <-s.ctx.Done():
+				}
+			}
+		}
+		return grpc.NewClient("passthrough:///"+address,
+			grpc.WithContextDialer(s.adminDialer.Network.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithUnaryInterceptor(func(ctx context.Context, method string, in, out any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				delayCall(method)
+				return invoke(ctx, method, in, out, c, options...)
+			}),
+			grpc.WithStreamInterceptor(func(ctx context.Context, stream *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer,
+				options ...grpc.CallOption,
+			) (grpc.ClientStream, error) {
+				delayCall(method)
+				return open(ctx, stream, c, method, options...)
+			}))
+	})
+	s.goroutines.Go(func() { result <- s.recoverShards(admin, lost...) })
+	s.waitForEvent(isWaiting, "a call of "+method)
+	time.Sleep(time.Second) // The calls that are not delayed finish.
+	return func() error {
+		close(isReleased)
+		return <-result
+	}
+}
+
+func (s *simulation) waitForVoters(machine *simNode, expectedCount int) {
+	s.waitUntil(recoveryTimeout, fmt.Sprint(expectedCount, " voters in every data shard"), func() error {
+		for _, shard := range s.listDataShards() {
+			replica := findReplica(machine.requireStatus(), shard)
+			if members := replica.GetMembership().GetMembers(); len(members) != expectedCount || slices.ContainsFunc(members, (*nodev1.Member).GetLearner) {
+				return fmt.Errorf("shard %d has %v", shard, replica)
+			}
+		}
+		return nil
+	})
+}
+
+func TestRecover_ThatAnotherOneOvertakesChangesNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		method         string
+		recipientCount int
+	}{
+		"before it begins":         {nodev1.Node_BeginRecovery_FullMethodName, 2},
+		"before the fence":         {nodev1.Node_SetRecoveryTopology_FullMethodName, 2},
+		"during the fence":         {nodev1.Node_SetRecoveryTopology_FullMethodName, 1},
+		"before the copies":        {nodev1.Node_ReadShard_FullMethodName, 2},
+		"before the installations": {nodev1.Node_InstallSnapshot_FullMethodName, 2},
+		"during the installations": {nodev1.Node_InstallSnapshot_FullMethodName, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runIdleCluster(t, newOptions(), func(s *simulation) {
+				survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
+				s.applyOnAny(newPut(key, "old"), s.nodes...)
+				time.Sleep(time.Second)
+				s.loseMajority(lost...)
+				finish := s.startDelayedRecovery(test.method, survivors[:test.recipientCount], lost)
+				require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+				s.setReplicaCount(2)
+				readValue := func() string { return string(s.applyOnAny(newGet(key, linearizable), survivors...).Results[0].Value) }
+				require.Equal(s.t, "old", readValue())
+				s.applyOnAny(newPut(key, "new"), survivors...)
+
+				// A recovery that has not begun may win the nodes, and then finds nothing to do.
+				if err := finish(); err != nil || test.method != nodev1.Node_BeginRecovery_FullMethodName {
+					require.ErrorContains(s.t, err, "the store has changed since the command planned this step")
+				}
+				require.Equal(s.t, "new", readValue())
+				s.setReplicaCount(5)
+				s.startNodes()
+			})
+		})
+	}
+}
+
+// If the first recovery could continue, its membership would get a majority beside parts of the second one's.
+func TestRecover_ThatAnotherOneHasBegunAfterInstallsNothing(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		survivors, lost := s.nodes[:2], s.nodes[2:]
+		s.loseMajority(lost...)
+		finishFirst := s.startDelayedRecovery(nodev1.Node_InstallSnapshot_FullMethodName, survivors[:1], lost)
+		finishSecond := s.startDelayedRecovery(nodev1.Node_SetRecoveryTopology_FullMethodName, survivors, lost)
+		require.ErrorContains(s.t, finishFirst(), "another recover command has begun")
+		require.NoError(s.t, finishSecond())
+		s.startNodes()
+	})
+}
+
+// The monitor reports a store that is fenced.
+func TestRecover_FencesNoStoreThatHasReturnedSinceThePlan(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		survivors, lost := s.nodes[:2], s.nodes[2:]
+		s.crashNodes(simdisk.ProcessCrash, lost...)
+		finish := s.startDelayedRecovery(nodev1.Node_SetRecoveryTopology_FullMethodName, survivors, lost)
+		s.startNodes()
+		s.waitUntilHealthy()
+		require.ErrorContains(s.t, finish(), "expected replica")
+
+		require.ErrorContains(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: []uint64{lost[0].requireStatus().Node.StoreId}})
+		}), "node 3 is named as lost, but is running")
+	})
+}
+
+// A restore sends such snapshots, and so does the recover command of an earlier release.
+func TestInstallSnapshot_WithoutAConditionReplacesNoReplica(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		machine := s.nodes[0]
+		before := machine.requireStatus()
+		member := &nodev1.Member{ReplicaId: 100, NodeId: machine.id, StoreId: before.Node.StoreId}
+		target := &nodev1.SnapshotTarget{ClusterId: before.ClusterId, StoreId: member.StoreId, ShardId: testedShard, ReplicaId: member.ReplicaId, Bootstrap: true}
+		err := snapshot.Install(s.ctx, machine.getService(), target, recoveryTimeout, func(send snapshot.SendFunc) error {
+			return snapshot.WriteEmpty(&nodev1.AppliedState{Index: 1, Term: 1, Membership: &nodev1.Membership{Members: []*nodev1.Member{member}}}, send)
+		})
+		require.Equal(s.t, codes.Aborted, status.Code(err), "%v", err)
+		require.Equal(s.t, findReplica(before, testedShard).ReplicaId, findReplica(machine.requireStatus(), testedShard).ReplicaId)
+	})
+}
+
+func TestRecover_TakesNoWriteUntilTheQuorumIsThree(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.loseMajority(lost...)
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		require.NoError(s.t, s.recoverShards(admin, lost...))
+		for index, replacement := range lost[:2] {
+			s.waitForVoters(survivors[0], len(survivors)+index)
+			_, err := backup.Create(s.newAdminContext(), admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}, nil)
+			require.NoError(s.t, err)
+			s.waitUntil(recoveryTimeout, "a refusal by the leader", func() error {
+				for _, machine := range s.nodes[:len(survivors)+index] {
+					response := machine.sendRequest(newPut(key, "new"), time.Second)
+					require.Equal(s.t, outcomeNotApplied, response.Outcome, "%v", response)
+					if response.Error.Reason == request.ReasonNoMajority {
+						return nil
+					}
+				}
+				return fmt.Errorf("no node leads shard %d", testedShard)
+			})
+			require.Equal(s.t, "old", string(s.applyOnAny(newGet(key, linearizable), s.nodes...).Results[0].Value))
+			replacement.startProcess()
+		}
+		s.applyOnAny(newPut(key, "new"), s.nodes[:4]...)
+		s.waitForVoters(survivors[0], 4)
+		s.startNodes()
+	})
+}
+
+// The replacement delay is longer than the simulation.
+func TestRecover_BecomesWritableOnSpareNodesWithoutAnOperator(t *testing.T) {
+	options := newOptions()
+	options.nodeCount = 7
+	runIdleCluster(t, options, func(s *simulation) {
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		var lost []*simNode
+		for _, nodeID := range admin.GetTopology().Shards[testedShard].NodeIds[:3] {
+			lost = append(lost, s.nodes[nodeID-1])
+		}
+		s.loseMajority(lost...)
+		require.NoError(s.t, s.recoverShards(admin, lost...))
+		s.applyOnAny(newPut(s.getKey(testedShard, "key"), "value"), s.getOtherNodes(lost...)...)
+		s.startNodes()
+	})
+}
+
+func TestSetReplicaCount_MovesShardsUnderLoad(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		for _, replicaCount := range []int{2, 5} {
+			s.setReplicaCount(uint32(replicaCount))
+			require.NoError(s.t, admin.WaitForMoves(s.newAdminContext(), func(cluster.Progress) {}))
+			for _, report := range admin.TakeSurvey(s.ctx).Shards[1:] {
+				require.Len(s.t, report.Membership.Members, replicaCount)
+				require.Len(s.t, report.Replicas, replicaCount)
+			}
+		}
+	})
+}
+
+func TestSetReplicaCount_RoutesNoShardToNodesThatAreDown(t *testing.T) {
+	options := newOptions()
+	options.shardCount = 10
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...)
+		time.Sleep(5 * time.Second)
+		s.setReplicaCount(1)
+		time.Sleep(5 * time.Second)
+		for shard, placement := range s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards {
+			require.Less(s.t, slices.Min(placement.NodeIds), s.nodes[3].id, "shard %d", shard)
+		}
+		s.waitUntil(recoveryTimeout, "a write to every shard", s.writeToAllShards)
+		s.setReplicaCount(5)
+	})
+}
