@@ -30,8 +30,8 @@ type connection struct {
 	flags    atomic.Uint32
 	// isVerified is set once the peer has compared its sighting of this store, if it has one.
 	isVerified atomic.Bool
-	// hasReceivedFrame belongs to the loop.
-	hasReceivedFrame bool
+	// These belong to the loop.
+	hasReceivedFrame, hasReceivedPosition bool
 	// closed receives the reason why the socket has ended.
 	closed chan error
 }
@@ -132,6 +132,9 @@ func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 			c.hasReceivedFrame = true
 			c.isVerified.Store(true)
 			c.peer.attempted.Store(true)
+		}
+		if !c.hasReceivedPosition && header.logOffset != 0 {
+			c.hasReceivedPosition = true
 			// Every log submission that the peer's messages cause then includes its boot.
 			c.peer.transport.persistSightings()
 		}
@@ -159,9 +162,7 @@ func (c *connection) sendFrame(frame []byte) {
 	if c.peer.isRequired() {
 		flags |= flagRequired
 	}
-	// The position is read after the messages were encoded, so it covers all
-	// that they acknowledge.
-	sealFrame(frame, frameHeader{flags: flags, time: frameTime, logOffset: t.config.Log.GetPosition().Offset})
+	sealFrame(frame, frameHeader{flags: flags, time: frameTime, logOffset: t.getAnnouncedOffset(frame[FrameHeaderSize:])})
 	c.socket.Write(frame)
 	t.sentFrameCount.Add(1)
 	t.sentByteCount.Add(uint64(len(frame)))

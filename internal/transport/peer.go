@@ -136,7 +136,9 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
 	if p.connection.Load() != c {
 		return false
 	}
-	p.recordSighting(seen)
+	if header.logOffset != 0 {
+		p.recordSighting(seen)
+	}
 	p.clock.addSample(seen.position.BootID, header.flags&flagSteadyTime != 0, header.time-now.Milliseconds())
 	c.frameTime = now
 	return true

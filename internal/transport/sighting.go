@@ -20,7 +20,19 @@ type sighting struct {
 	position logstore.Position
 }
 
-// findSighting returns the zero value for a store that has sent no frame.
+// getAnnouncedOffset returns the log offset for a frame. It runs after the messages were encoded,
+// so it covers all that they acknowledge.
+//
+// Until every peer was tried, the disk may be an old copy. Its boot would make the real disk look
+// old to a peer that is no witness, so heartbeats and pings carry the offset 0, which is not recorded.
+func (t *Transport) getAnnouncedOffset(messages []byte) uint64 {
+	if !t.isPositionAnnounced.Load() && (len(messages) == 0 || wire.IsPingOrPong(messages)) {
+		return 0
+	}
+	return t.config.Log.GetPosition().Offset
+}
+
+// findSighting returns the zero value for a store that has announced no position.
 func (p *Peer) findSighting(storeID uint64) sighting {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -77,6 +77,8 @@ type Transport struct {
 	// isBlocked is set while a loop makes no progress. watchedLoops belongs to the ticker.
 	isBlocked    atomic.Bool
 	watchedLoops []watchedLoop
+	// isPositionAnnounced is set once HasAttemptedAll has returned true.
+	isPositionAnnounced atomic.Bool
 	// sightingsMutex guards persistedSightings.
 	sightingsMutex     sync.Mutex
 	persistedSightings []byte
@@ -125,7 +127,12 @@ func (t *Transport) Wait() {
 
 // HasAttemptedAll reports whether every required peer is verified or was found unreachable.
 func (t *Transport) HasAttemptedAll() bool {
-	return !slices.ContainsFunc(t.ListPeers(), func(peer *Peer) bool { return peer.isRequired() && !peer.attempted.Load() })
+	// An attempt that reveals an old disk ends the context first.
+	if slices.ContainsFunc(t.ListPeers(), func(peer *Peer) bool { return peer.isRequired() && !peer.attempted.Load() }) || t.ctx.Err() != nil {
+		return false
+	}
+	t.isPositionAnnounced.Store(true)
+	return true
 }
 
 // GetPeer returns the peer with a node ID.

@@ -49,6 +49,7 @@ var faults = []fault{
 	{"full disk", (*injection).fillTargetDisk},
 	{"bit flip", (*injection).flipRandomBit},
 	{"empty disk", (*injection).wipeDisk},
+	{"unmounted disk", (*injection).unmountDisk},
 	{"clock jump", (*injection).jumpClock},
 	{"held flush", (*injection).holdFlush},
 	{"leadership transfers", (*injection).transferLeaderships},
@@ -275,6 +276,20 @@ func (i *injection) wipeDisk() {
 		i.target.replaceDisk(simdisk.New(i.random.Uint64()))
 		i.restartTargetLater()
 	}
+}
+
+// unmountDisk alternates between an empty directory and the target's own, and ends with the latter.
+func (i *injection) unmountDisk() {
+	if !i.monitor.reserveDamage(i.target) {
+		return
+	}
+	other := simdisk.New(i.random.Uint64())
+	for range 2 * (1 + i.random.IntN(2)) {
+		other = i.target.exchangeDisk(other)
+		i.target.startProcess()
+		time.Sleep(drawDuration(i.random, i.duration))
+	}
+	i.monitor.recordReturn(i.target)
 }
 
 func (i *injection) jumpClock() {

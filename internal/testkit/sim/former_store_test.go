@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -138,6 +139,29 @@ func TestFormerStores_AreNotReplacedByTheirOldCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The old copy reaches a rebuilt peer before any witness. That peer must not take it for the node's latest state.
+func TestFormerStores_AreNotOutdatedByACopyThatAWitnessRejects(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+		target, rebuilt := followers[0], followers[1]
+		storeID, oldCopy := target.reserveDamage(), target.getDisk().Clone()
+		time.Sleep(time.Second)
+		target.crashProcess(simdisk.ProcessCrash)
+		rebuilt.reserveDamage()
+		rebuilt.loseDisk()
+		rebuilt.startProcess()
+		rebuilt.waitUntilReady()
+
+		s.fabric.Partition(getHosts(target), getHosts(s.getOtherNodes(target, rebuilt)...))
+		original := s.swapDisks(mountedDisks{target: oldCopy})
+		time.Sleep(transport.ResponseTimeout / 2)
+		s.healNetwork()
+		target.waitUntilRebuilt(storeID)
+		s.swapDisks(original)
+		s.waitUntilHealthy()
+		require.Equal(s.t, storeID, target.requireStatus().Node.StoreId)
+	})
 }
 
 // recoverFromReplicas requires that every recovered data shard has a surviving replica.

@@ -35,6 +35,8 @@ type monitor struct {
 	storeIDs map[*simNode]uint64
 	// damagedNodes may be DAMAGED or EMPTY, and may change their store.
 	damagedNodes map[*simNode]bool
+	// returnedNodes are damaged only until the cluster is healthy, because they have their intact disk again.
+	returnedNodes []*simNode
 	// removalCount is the number of injected removals since the cluster was healthy.
 	removalCount int
 }
@@ -142,12 +144,21 @@ func (m *monitor) allowDamage(machine *simNode) {
 	m.damagedNodes[machine] = true
 }
 
+func (m *monitor) recordReturn(machine *simNode) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.returnedNodes = append(m.returnedNodes, machine)
+}
+
 // observeHealth records that every shard has all its replicas. A damaged node
 // that still has its store remains damaged: a flipped bit can stay unread.
 func (m *monitor) observeHealth(statuses map[*simNode]*nodev1.NodeStatus) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.removalCount = 0
+	for _, machine := range m.returnedNodes {
+		delete(m.damagedNodes, machine)
+	}
+	m.removalCount, m.returnedNodes = 0, nil
 	for machine, status := range statuses {
 		if m.storeIDs[machine] != status.Node.StoreId {
 			m.storeIDs[machine] = status.Node.StoreId

@@ -313,14 +313,18 @@ func (n *simNode) stopProcess() {
 }
 
 // replaceDisk cuts the power and swaps the disk. The node stays down.
-func (n *simNode) replaceDisk(replacement *simdisk.Disk) {
+func (n *simNode) replaceDisk(replacement *simdisk.Disk) { n.exchangeDisk(replacement) }
+
+// exchangeDisk is replaceDisk, and returns the previous disk.
+func (n *simNode) exchangeDisk(replacement *simdisk.Disk) (previous *simdisk.Disk) {
 	n.simulation.logEvent("replace the disk of %s", n.host)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.detachProcess(simdisk.PowerLoss)
-	n.disk = replacement
+	previous, n.disk = n.disk, replacement
 	n.disk.Crash(simdisk.PowerLoss)
 	n.disk.SetCapacity(simdisk.DefaultCapacity)
+	return previous
 }
 
 // fillDisk leaves freeBytes of space until restoreDiskSpace.

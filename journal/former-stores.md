@@ -1,0 +1,57 @@
+# Stores that leave a node and return
+
+## Problem
+
+On ten nodes, three nodes of one copyset started for 8 s with empty directories, as when a volume is not mounted yet, and then with their real ones.
+The controller had adopted the empty stores. A store that the topology does not name counted as an old disk, so the three intact ones marked themselves
+`damaged`. Their shards had no majority, and so had never removed them: 16 of 40 balances stayed unreadable.
+
+The simulation reproduced it with three or five nodes of ten, and three of seven. Three or five of five, swapped at one moment, did not fail, because
+the metadata group has no majority then and adopts nothing. Five swapped in turn did: `recover` saw only the last store.
+
+The rule protected nothing in Raft. Store IDs and replica IDs are never reused, so a store that returns is a crashed replica that restarts.
+It had two side effects that had to be kept: it fenced the replaced stores after a recovery, and it hid that peers remembered only one store per node.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| Adopt an empty store only after a delay | A volume can be late by any time, and every repair would wait |
+| Adopt it only after all removals | One leaderless shard blocks the rebuild of all others |
+| Drop the rule, and adopt any store with the node's ID | `recover` does not know the replaced stores of a shard without a survivor, so it cannot fence them. They are a majority of the old membership |
+| The same, and fence every unnamed store whose topology predates a recovery | Ruins a store that was down during an unrelated recovery and replaced later |
+| **The descriptor lists its former stores** | The rule stays for every store that is not listed. `recover` adds the listed ones to the lost stores |
+
+**The list is pruned only at the next replacement,** of stores that every shard has removed. Pruning at once would mark them `damaged` just when
+all nodes of a shard were swapped in turn, and they are all that `recover` has. For the same reason a removed replica is now erased only while its shard has a leader.
+
+**At eight entries a new store waits.** A node that restarts without a volume draws a new ID each time, so evicting the oldest entry would evict the real store.
+
+**The survey takes a returned store back by itself,** because the metadata group may have lost its majority, which is when `recover` needs it.
+
+## Evidence against old copies
+
+Peers keep one position per listed store. Otherwise an empty start erased the evidence, and old copies of three directories that started next were
+not detected. The caller of a handshake has to guess the store. After a wrong guess it hangs up and dials again, and the called node counts it as a
+witness only from its first frame.
+
+The evidence also worked in reverse. An old copy reached a freshly rebuilt peer before a witness rejected it. That peer stored the copy's boot, and
+later declared the real directory old. Heartbeats now carry no position until the node has tried every peer. All flag bits were taken, so the offset
+is 0, which otherwise belongs to a log without any shard record.
+
+## Results
+
+Ten real processes with 8 shards and 40 balances, on a shared host. Three and then five nodes of a copyset were swapped for 8 s, twice each.
+In all four rounds, 40 reads through the command returned all balances within 1.6 s of the restart, and no snapshot was installed.
+
+The planner's model and the random simulation now swap directories too.
+
+## What still needs an operator
+
+- A shard that keeps its majority moves to the temporary stores. If a majority of its voters are temporary and vanish together, their writes are lost, and
+  the shard waits for them or for `recover`. No controller can tell that from three disks that fail.
+- A temporary store that joins takes over the machine's marker, so the real one compares its logs as after a reboot. If its shard has lost two other
+  voters by then, it waits for `trust-disks`.
+- An old copy that reaches no witness and takes part is the node from then on.
