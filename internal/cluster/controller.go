@@ -37,6 +37,7 @@ type LocalNode interface {
 	IsMetadataLeader() bool
 	LoadTopology() *nodev1.Topology
 	GetNodeID() uint32
+	GetSaturationEvents() <-chan struct{}
 }
 
 // Config configures a Controller.
@@ -103,6 +104,9 @@ func (c *Controller) RegisterAdmin(registrar grpc.ServiceRegistrar) {
 
 // Run returns nil once ctx has ended and all its goroutines have exited.
 func (c *Controller) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.reportSaturation(ctx) })
 	for clock.Sleep(ctx, leadershipCheckInterval) == nil {
 		if c.config.Node.IsMetadataLeader() {
 			c.runAsLeader(ctx)

@@ -16,7 +16,7 @@ import (
 func newFailoverGroup(t *testing.T) (g *testGroup, successorIDs []uint32) {
 	g = newTestGroup(t, 5)
 	for _, h := range g.hosts[1:] {
-		h.replica.SetPreferredNode(1)
+		h.replica.SetPreferredNode(1, false)
 	}
 	g.startCampaign(1)
 	g.runUntilIdle(deliverAll)

@@ -210,17 +210,19 @@ func (g *Group) GetAppliedIndex() uint64 { return g.appliedIndex }
 // GetAppliedBytes returns the running total of the log bytes that were applied.
 func (g *Group) GetAppliedBytes() uint64 { return g.appliedBytes }
 
-// SetPreferredNode names the node that should lead.
-func (g *Group) SetPreferredNode(nodeID uint32) {
+// SetPreferredNode names the node that should lead. isConcentrated makes the shards with
+// the same nodes and preferred node choose the same successor.
+func (g *Group) SetPreferredNode(nodeID uint32, isConcentrated bool) {
 	// The wait for stability is for a node that returns, not for one that is newly preferred.
 	if preferred := g.findMemberOnNode(nodeID); preferred != nil && g.leader != nil && nodeID != g.preferredNodeID && preferred.fitTicks >= 0 {
 		preferred.fitTicks = stableTicks
+		if g.isConcentrated && !isConcentrated {
+			// This node is saturated, so the transfers are not spaced either.
+			preferred.fitTicks += stableTicks
+		}
 	}
-	g.preferredNodeID = nodeID
+	g.preferredNodeID, g.isConcentrated = nodeID, isConcentrated
 }
-
-// SetConcentrated makes the shards with the same nodes and preferred node choose the same successor.
-func (g *Group) SetConcentrated(isConcentrated bool) { g.isConcentrated = isConcentrated }
 
 // NeedsSnapshot reports whether the log cannot reach a committed index and term by itself.
 func (g *Group) NeedsSnapshot(index, term uint64) bool {

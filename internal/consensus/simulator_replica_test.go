@@ -86,7 +86,7 @@ func (w *simWorker) startReplica(model *shardModel) {
 		checkNoError(r.group.RecoverEntry(entry.GetIndex(), entry.GetTerm(), entry.GetType(), entry.Data))
 	}
 	checkNoError(r.group.Start())
-	r.group.SetPreferredNode(s.preferredNodeID)
+	r.group.SetPreferredNode(s.preferredNodeID, false)
 	// The library answers no comparison.
 	if s.hasLibraryNodes || s.drawChance(0.7) {
 		r.group.AssumeCurrent()

@@ -17,7 +17,7 @@ func countTicksUntilTransfer(t *testing.T, isThrottled func(tick int) bool) (tic
 	_, leader := newLedGroup(t)
 	preferred := leader.findMemberOnNode(2)
 	preferred.link = readyLink{preferred.link}
-	leader.SetPreferredNode(2)
+	leader.SetPreferredNode(2, false)
 	for preferred.fitTicks = 0; !leader.IsTransferring(); leader.tickTransfer() {
 		tick++
 		require.Less(t, tick, 100*stableTicks, "no transfer")

@@ -9,6 +9,9 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+// GetSaturationEvents returns a channel that receives a value when the node has become saturated.
+func (n *Node) GetSaturationEvents() <-chan struct{} { return n.saturationEvents }
+
 // getLoad returns the counters by which the controller places leaders. It waits for no worker.
 func (s *store) getLoad() *nodev1.Load {
 	load := &nodev1.Load{

@@ -9,6 +9,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -98,7 +99,9 @@ func (m *monitor) run() {
 		m.takeSample(time.Since(startTime), interval)
 		m.saturation.addSample(&m.sample)
 		m.isReadBound.Store(m.saturation.isReadBound())
-		m.saturationRate.Store(m.saturation.getSaturationRate())
+		if m.saturationRate.Swap(m.saturation.getSaturationRate()) == 0 && m.saturation.isSaturated {
+			wakeup.Signal(m.store.node.saturationEvents)
+		}
 		report, peerReports := m.compareLatencies()
 		if m.saturation.backlogTime > 0 || report.isSlow || float64(m.sample.requestCount) > minActiveRate*m.sample.duration.Seconds()+1 {
 			loadedUntil = time.Now().Add(reportLifetime)

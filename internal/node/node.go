@@ -55,6 +55,7 @@ type Node struct {
 	directoryLock *semaphore.Weighted
 	// reload tells Run that Join or EraseStore has changed the directory.
 	reload           chan struct{}
+	saturationEvents chan struct{}
 	drainConnections func()
 }
 
@@ -65,7 +66,7 @@ func New(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, directory: directory{config.FS, config.DataDirectory},
-		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), drainConnections: func() {},
+		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), saturationEvents: make(chan struct{}, 1), drainConnections: func() {},
 	}
 	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
 	// A node that advertises no address serves only its own process.

@@ -71,8 +71,7 @@ func (s *store) applyPlacement(hosted *hostedReplica) {
 	if hosted.GetShard() != keyspace.MetadataShard {
 		hosted.SetReplicaCount(topology.GetEffectiveReplicaCount(hosted.GetShard()))
 	}
-	hosted.SetPreferredNode(placement.NodeIds[0])
-	hosted.SetConcentrated(placement.IsConcentrated)
+	hosted.SetPreferredNode(placement.NodeIds[0], placement.IsConcentrated)
 }
 
 func (w *worker) applyTopology() {

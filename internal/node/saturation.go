@@ -27,6 +27,8 @@ const (
 
 	// saturationDelay of backlog makes a node saturated.
 	saturationDelay = 1500 * time.Millisecond
+	// With spare cores a backlog counts spareCoreFactor times, because spreading by mistake then delays no request.
+	spareCoreFactor = 3
 	// Time without a backlog counts backlogDecayFactor times against it, up to maxBacklogTime.
 	backlogDecayFactor = 2
 	maxBacklogTime     = 2 * time.Second
@@ -89,7 +91,11 @@ func (d *saturationDetector) addSample(sample *loadSample) {
 		return
 	}
 	if sample.hasBacklog() {
-		d.backlogTime = min(d.backlogTime+min(sample.duration, maxSampleWeight), maxBacklogTime)
+		weight := sample.duration
+		if sample.hasSpareCores {
+			weight *= spareCoreFactor
+		}
+		d.backlogTime = min(d.backlogTime+min(weight, maxSampleWeight), maxBacklogTime)
 	} else if d.backlogTime -= backlogDecayFactor * sample.duration; d.backlogTime <= 0 {
 		*d = saturationDetector{drainTime: d.drainTime}
 		return

@@ -60,6 +60,16 @@ func TestSaturation_IgnoresBriefBacklogs(t *testing.T) {
 	require.Zero(t, detector.getSaturationRate())
 }
 
+func TestSaturation_IsDetectedSoonerWithSpareCores(t *testing.T) {
+	var detector saturationDetector
+	load := backloggedLoad
+	load.hasSpareCores = true
+	detector.addSamples(load, 400*time.Millisecond)
+	require.Zero(t, detector.getSaturationRate())
+	detector.addSamples(load, 100*time.Millisecond)
+	require.Positive(t, detector.getSaturationRate())
+}
+
 func TestSaturation_OutlastsGapsAndEndsSoonAfterTheBacklog(t *testing.T) {
 	var detector saturationDetector
 	detector.addSamples(backloggedLoad, time.Hour)

@@ -153,7 +153,7 @@ func (s *Server) runPrivileged(ctx context.Context, method string, in proto.Mess
 func isRoutineCall(principal *security.Principal, method string) bool {
 	name, isNodeService := strings.CutPrefix(method, nodeServicePrefix)
 	switch {
-	case strings.HasPrefix(path.Base(method), "Get"):
+	case strings.HasPrefix(path.Base(method), "Get"), path.Base(method) == "Reconcile":
 		return true
 	case principal.IsUnauthenticated:
 		return isNodeService && !strings.HasSuffix(name, "Join") && name != "ReadShard"

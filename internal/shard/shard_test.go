@@ -102,7 +102,7 @@ func newTestGroup(t *testing.T, voterCount uint32) *testGroup {
 		require.NoError(t, err)
 		require.NoError(t, h.replica.Start())
 		h.replica.AssumeCurrent()
-		h.replica.SetPreferredNode(1)
+		h.replica.SetPreferredNode(1, false)
 		h.replica.Activate()
 	}
 	g.runUntilIdle(connectAll)

@@ -27,7 +27,7 @@ func (l *nodeLoad) isSaturated() bool { return l.counters.GetSaturationRate() > 
 // is slowed for a moment saturates below a rate that it has just served.
 func (l *nodeLoad) getCapacity() uint64 { return max(l.counters.SaturationRate, uint64(l.peakRate)) }
 
-// observeCounters ends a sample, unless it would be too short. It forgets the
+// observeCounters ends a sample, unless it would be too short and shows no new saturation. It forgets the
 // load if counters is nil or shows a restart.
 func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
 	previous := l.counters
@@ -50,7 +50,7 @@ func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
 	switch {
 	case hasRestarted:
 		*l = nodeLoad{counters: counters}
-	case elapsed >= minSampleTime:
+	case elapsed >= minSampleTime || elapsed > 0 && previous.SaturationRate == 0 && counters.SaturationRate > 0:
 		l.counters, l.hasSample, l.machineUtilization = counters, true, float64(machineBusyNs)/float64(elapsed)
 		l.utilization, l.requestRate = float64(busyNs)/float64(elapsed), float64(requestCount)/elapsed.Seconds()
 		l.readerUtilization = float64(readerBusyNs) / float64(elapsed)

@@ -173,6 +173,26 @@ func TestSaturatedCopyset_IsSpreadAndConcentratedAgainDespiteCrashes(t *testing.
 	})
 }
 
+// The delays cover the phases of the controller's idle poll.
+func TestSaturatedCopyset_IsSpreadAsSoonAsItsLeaderDetectsThat(t *testing.T) {
+	for delay := range 3 {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			runIdleCluster(t, newLeaderOptions(), func(s *simulation) {
+				leader := s.requireOneLeader(s.nodes...)
+				time.Sleep(time.Duration(delay) * time.Second)
+				s.setSaturated(true)
+				for leader.requireStatus().Load.SaturationRate == 0 {
+					time.Sleep(20 * time.Millisecond)
+				}
+				time.Sleep(500 * time.Millisecond)
+				for _, machine := range s.nodes {
+					require.Equal(s.t, 4, s.countLeaderships(machine)[machine], "shards that %s leads", machine.host)
+				}
+			})
+		})
+	}
+}
+
 func TestSaturatedCopyset_LeavesAHotShardAloneOnItsNode(t *testing.T) {
 	runScenario(t, newLeaderOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		var stops []func() []*probe
