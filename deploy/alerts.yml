@@ -120,6 +120,13 @@ groups:
         annotations:
           summary: "The p99 of log syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
           description: "Check the disk, and drain the node if it is failing."
+      - alert: OneLogDiskNearlyFull
+        expr: onelog_disk_free_bytes < onelog_disk_reserve_bytes + 0.1 * onelog_table_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of free disk space"
+          description: "Delete records, enlarge the disk or add nodes. A shard refuses puts and increments once a majority is below its reserve."
       - alert: OneLogShardNotFlushing
         expr: onelog_throttled_shards > 0 or onelog_pinning_shards > 0
         for: 5m

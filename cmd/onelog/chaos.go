@@ -22,7 +22,7 @@ func newChaosCommand() *cobra.Command {
 		Use:   "chaos",
 		Short: "Inject faults under load and check the recorded history",
 		Long: `Start a temporary local cluster, and run clients against it while a seeded schedule kills,
-pauses and partitions nodes, and wipes or rolls back their disks. Then check every recorded
+pauses and partitions nodes, and fills, wipes or rolls back their disks. Then check every recorded
 operation, compare the replicas, and print a summary per promise.
 
 With --endpoints (ONELOG_ENDPOINTS is ignored), start no cluster and inject nothing: only

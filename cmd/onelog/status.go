@@ -67,10 +67,14 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 		health = "replicas have diverged"
 	case !status.AllShardsHaveLeader:
 		health = "partly unavailable"
+	case len(status.DiskFullShards) > 0:
+		health = "disks are full, and writes that add data are refused"
 	case len(status.TimeAheadShards) > 0:
 		health = "shard time is ahead of the clocks"
 	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.LacksClusterTime }):
 		health = "some nodes do not know cluster time"
+	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.IsDiskFull }):
+		health = "available, with full disks"
 	case !status.Healthy:
 		health = "available, not at its placement"
 	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.SlowReason != "" }):
@@ -93,6 +97,7 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	fmt.Fprintf(table, "Shards with spread leaders:\t%s\n", formatIDs(status.SpreadShards))
 	fmt.Fprintf(table, "Shards pinning the log:\t%s\n", formatIDs(status.PinningShards))
 	fmt.Fprintf(table, "Throttled shards:\t%s\n", formatIDs(status.ThrottledShards))
+	fmt.Fprintf(table, "Shards without disk space:\t%s\n", formatIDs(status.DiskFullShards))
 	fmt.Fprintf(table, "Shards ahead of the clocks:\t%s\n", formatList(status.TimeAheadShards, func(shard cluster.ShardStatus) string {
 		return fmt.Sprintf("%d (%s)", shard.ID, (time.Duration(shard.TimeAheadMs) * time.Millisecond).Round(time.Second))
 	}))
@@ -125,6 +130,9 @@ func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
 		}
 		if node.SlowReason != "" {
 			state += ", slow"
+		}
+		if node.IsDiskFull {
+			state += ", disk full"
 		}
 		if node.PlacementState != "active" {
 			state += ", " + node.PlacementState

@@ -80,7 +80,7 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 	}
 	defer network.Close()
 	shape.ReplicaCount, shape.GetNodeArguments = ReplicaCount, network.StartProxy
-	shape.ServerArguments = slices.Concat(serverArguments, shape.ServerArguments)
+	shape.ServerArguments = slices.Concat(serverArguments, []string{"--" + FullDiskFlag}, shape.ServerArguments)
 	nodes, err := devcluster.Start(ctx, shape)
 	if err != nil {
 		return nil, err

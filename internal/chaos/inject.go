@@ -44,6 +44,8 @@ func (i *injector) runFault(ctx context.Context, fault Fault) error {
 		err = i.holdFault(ctx, fault)
 	case KindPause:
 		err = errors.Join(applyToNodes(fault, i.cluster.Pause), i.holdFault(ctx, fault), applyToNodes(fault, i.cluster.Resume))
+	case KindFillDisk, KindFillAllDisks:
+		err = i.fillDisks(ctx, fault)
 	case KindWipe, KindRollBack:
 		err = i.replaceDisks(ctx, fault)
 	default:

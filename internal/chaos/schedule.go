@@ -11,7 +11,7 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// The kinds of faults. Only KindKillMajority, KindKillAll and KindSplit affect
+// The kinds of faults. Only KindKillMajority, KindKillAll, KindFillAllDisks and KindSplit affect
 // more than two nodes, and no other fault overlaps the loss of a disk.
 const (
 	KindKill         Kind = "kill"
@@ -24,10 +24,12 @@ const (
 	KindSplit        Kind = "split_into_pairs"
 	KindWipe         Kind = "wipe_disk"
 	KindRollBack     Kind = "roll_back_disk"
+	KindFillDisk     Kind = "fill_disk"
+	KindFillAllDisks Kind = "fill_all_disks"
 )
 
 // allKinds starts with the kinds that a short run should not miss.
-var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate}
+var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate, KindFillDisk, KindFillAllDisks}
 
 // Fault is one element of a schedule.
 type Fault struct {
@@ -74,7 +76,7 @@ func generateFault(random *rand.Rand, kind Kind, nodeCount int, includesLeader b
 	switch kind {
 	case KindKillMajority:
 		targetCount = nodeCount - 2
-	case KindKillAll, KindSplit:
+	case KindKillAll, KindFillAllDisks, KindSplit:
 		targetCount = nodeCount
 	}
 	fault := Fault{

@@ -33,7 +33,7 @@ type Status struct {
 	// AllShardsHaveLeader is true if LeaderlessShards is empty.
 	AllShardsHaveLeader bool `json:"all_shards_have_leader"`
 	// Healthy is true if, in addition, every shard's members are exactly its
-	// placement, running, caught up and know cluster time, and TimeAheadShards is empty.
+	// placement, running, caught up and know cluster time, no disk is full, and TimeAheadShards is empty.
 	Healthy bool `json:"healthy"`
 	// LeaderlessShards have no leader that a majority follows.
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
@@ -51,6 +51,8 @@ type Status struct {
 	PinningShards []uint32 `json:"pinning_shards"`
 	// ThrottledShards refuse writes on some node until they have flushed.
 	ThrottledShards []uint32 `json:"throttled_shards"`
+	// DiskFullShards refuse writes that add data, because no majority has disk space.
+	DiskFullShards []uint32 `json:"disk_full_shards"`
 	// TimeAheadShards have a shard time that is more than 10 s ahead of the
 	// clocks, and that cannot be set back. The furthest comes first.
 	TimeAheadShards []ShardStatus `json:"time_ahead_shards"`
@@ -86,6 +88,9 @@ type NodeStatus struct {
 	PinningShards    []uint32          `json:"pinning_shards,omitempty"`
 	ThrottledShards  []uint32          `json:"throttled_shards,omitempty"`
 	Counters         map[string]uint64 `json:"counters,omitempty"`
+	// IsDiskFull is set while FreeBytes is below the node's reserve.
+	IsDiskFull bool   `json:"is_disk_full,omitempty"`
+	FreeBytes  uint64 `json:"free_bytes"`
 	// WallClockAheadMs is the node's wall clock minus cluster time.
 	WallClockAheadMs int64 `json:"wall_clock_ahead_ms"`
 	// LacksClusterTime is set while the node's replicas refuse requests for that reason.
@@ -190,6 +195,7 @@ func (s *Survey) GetStatus() *Status {
 		SpreadShards:          listSpreadShards(s.Topology),
 		PinningShards:         []uint32{},
 		ThrottledShards:       []uint32{},
+		DiskFullShards:        []uint32{},
 		TimeAheadShards:       []ShardStatus{},
 	}
 	nodes := make(map[uint32]*NodeStatus)
@@ -208,6 +214,9 @@ func (s *Survey) GetStatus() *Status {
 		if shard.LeaderNodeID == 0 {
 			result.LeaderlessShards = append(result.LeaderlessShards, shard.ID)
 		}
+		if shard.LeaderNodeID != 0 && s.Shards[id].Leader.Status.LacksSpace {
+			result.DiskFullShards = append(result.DiskFullShards, shard.ID)
+		}
 		if shard.LiveVoterCount < len(shard.Placement) {
 			result.UnderReplicatedShards = append(result.UnderReplicatedShards, shard.ID)
 		}
@@ -221,7 +230,7 @@ func (s *Survey) GetStatus() *Status {
 	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
 	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0 &&
-		!slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime })
+		!slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull })
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
@@ -255,6 +264,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
 	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason
+	node.FreeBytes, node.IsDiskFull = reported.FreeBytes, reported.FreeBytes < reported.ReserveBytes
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
 	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
 	for _, replica := range reported.Replicas {

@@ -88,6 +88,7 @@ type Group struct {
 	preferredNodeID uint32
 	// isConcentrated is set if the shards on the same nodes should have one leader.
 	isConcentrated bool
+	space          spaceView
 
 	// active is false until the old-disk check has passed, and while a snapshot
 	// or an erasure is in progress. An inactive replica ignores Raft's messages.

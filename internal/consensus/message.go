@@ -131,7 +131,7 @@ func (g *Group) handleLeaderMessage(sender *member, m *wire.Message) {
 // lacks only the start of its term. Even a full replica takes those few
 // entries, because the leader serves no read until they commit.
 func (g *Group) needsTermStart(m *wire.Message) bool {
-	return g.log.getTerm(g.log.lastIndex) < m.Term && g.log.lastIndex+maxLagEntries >= m.Commit
+	return !g.IsExcluded() && g.log.getTerm(g.log.lastIndex) < m.Term && g.log.lastIndex+maxLagEntries >= m.Commit
 }
 
 // stepMessage passes a message to the library. steady promises that it cannot

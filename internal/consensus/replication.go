@@ -31,6 +31,7 @@ type progress struct {
 	fitTicks, snapshotDelay int
 	// failedSnapshotCount counts the transfers since the last one that succeeded.
 	failedSnapshotCount int
+	exclusion           exclusion
 }
 
 // newProgress starts to probe a follower at nextIndex.
@@ -208,7 +209,7 @@ func (g *Group) isDeposedBy(m *wire.Message) bool {
 }
 
 func (g *Group) startSnapshot(to *member) {
-	if !to.receivesSnapshot && to.snapshotDelay == 0 && to.isLive() {
+	if !to.receivesSnapshot && to.snapshotDelay == 0 && to.isLive() && !to.exclusion.isActive {
 		to.receivesSnapshot = true
 		g.host.SendSnapshot(g, &nodev1.Member{ReplicaId: to.id, NodeId: to.nodeID, StoreId: to.storeID})
 	}

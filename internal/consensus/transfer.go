@@ -73,7 +73,7 @@ func (g *Group) tickTransfer() (busy bool) {
 		t.cooldownTicks = max(t.cooldownTicks-1, 0)
 		return true
 	}
-	if g.host.IsUnfit() || t.throttledTicks >= throttledTicks {
+	if g.host.IsUnfit() || g.IsExcluded() || t.throttledTicks >= throttledTicks {
 		t.nodeID = g.chooseSuccessor()
 		return true
 	}

@@ -71,6 +71,8 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 	s.sendGauge("log_replay_bytes", "Log bytes that a restart would read.", status.ReplayBytes)
 	s.sendGauge("log_replay_budget_bytes", "Configured bound of the replay bytes.", uint64(config.LogReplayBudget))
 	s.sendGauge("table_size_bytes", "Size of the engine's tables.", status.TableBytes)
+	s.sendGauge("disk_free_bytes", "Free space of the data directory's file system.", status.FreeBytes)
+	s.sendGauge("disk_reserve_bytes", "Free space below which the disk counts as full.", status.ReserveBytes)
 	s.sendGauge("memtable_size_bytes", "Memory of all memtables.", status.MemtableBytes)
 	s.sendGauge("memtable_budget_bytes", "Configured bound of the memtables.", uint64(config.MemtableBudget))
 	s.sendGauge("memory_budget_bytes", "Configured bound of the process's memory.", uint64(config.MemoryBudget))

@@ -56,7 +56,7 @@ func (w *worker) getLogRoom() (room int64, isLow bool) {
 
 func (w *worker) exceedsLimits(r *consensus.Group, percent int64) bool {
 	hosted := w.shards[r.GetShard()]
-	return (hosted != nil && w.flusher.isOverLimit(hosted, percent)) || 100*w.store.log.GetPendingBytes() > percent*int64(w.queueLimit)
+	return r.IsExcluded() || (hosted != nil && w.flusher.isOverLimit(hosted, percent)) || 100*w.store.log.GetPendingBytes() > percent*int64(w.queueLimit)
 }
 
 func (w *worker) AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry) {

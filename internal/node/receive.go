@@ -131,7 +131,13 @@ func (s *store) pullSnapshot(ctx context.Context, abort context.CancelCauseFunc,
 func (s *store) installSnapshot(ctx context.Context, target *nodev1.SnapshotTarget, receive snapshot.ReceiveFunc, advance advanceFunc) error {
 	installer := s.engine.NewInstaller(keyspace.GetSpan(target.ShardId, s.shardCount))
 	defer installer.Abort()
+	if err := s.limitSnapshotSize(ctx, target.ShardId, installer); err != nil {
+		return err
+	}
 	state, err := snapshot.Read(ctx, receive, s.snapshots.receiveRate, installer.Add)
+	if err == nil {
+		err = installer.CheckSize()
+	}
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 // Tables free the space of deleted and expired records only after a flush, and flushes follow the
 // log's growth. So at each audit a worker looks for space in the shards that are idle: those without
-// a new entry, and all of them while the log grows slowly. See journal/expiry.md.
+// a new entry, and all of them while the log grows slowly or the disk is full. See journal/expiry.md.
 
 // maxReclaimDelay is about the longest time between two flushes of a shard with deletions.
 const maxReclaimDelay = 5 * time.Minute
@@ -45,12 +45,14 @@ func (w *worker) setCurrent(hosted *hostedReplica, isCurrent bool) {
 
 // updateSpace runs at each tick, and returns the shards that must flush to free space.
 func (w *worker) updateSpace(isAudit bool) (shards []uint32) {
+	space := w.store.space.report.Load()
 	if isAudit {
-		w.reclaimIdleShards()
+		w.reclaimIdleShards(space.isLow())
 	}
 	w.checkFollowerLag()
 	shards = w.store.log.GetFlushCandidates()
 	for _, hosted := range w.replicas {
+		hosted.UpdateSpace(space.flags)
 		w.setCurrent(hosted, w.now >= w.store.followerLagEnd.Load() && hosted.AreMembersHealthy())
 		if index := hosted.space.dueIndex; hosted.flush.flushedIndex < index && index <= hosted.GetAppliedIndex() {
 			shards = append(shards, hosted.GetShard())
@@ -93,7 +95,7 @@ type idleShard struct {
 	needsFlush    bool
 }
 
-func (w *worker) reclaimIdleShards() {
+func (w *worker) reclaimIdleShards(isLowOnSpace bool) {
 	s, r := w.store, &w.reclaimer
 	stats := s.log.GetStats()
 	logBytes := stats.PayloadBytes + stats.PaddingBytes
@@ -101,11 +103,18 @@ func (w *worker) reclaimIdleShards() {
 	r.logBytes = logBytes
 	var idleShards []idleShard
 	for _, hosted := range w.replicas {
-		isIdle := isLogSlow || hosted.space.auditedIndex == hosted.GetAppliedIndex()
+		if hosted.HasLowMember() && !hosted.suspended {
+			// That member frees records at a smaller gain than this one, and needs the time to do so.
+			hosted.ProposeTime()
+			w.markDirty(hosted)
+		}
+		isIdle := isLowOnSpace || isLogSlow || hosted.space.auditedIndex == hosted.GetAppliedIndex()
 		if hosted.space.auditedIndex = hosted.GetAppliedIndex(); !isIdle || hosted.suspended {
 			continue
 		}
-		if hosted.GetState().HasDeletions() {
+		if isLowOnSpace && hosted.flush.usage.memtable > 0 {
+			hosted.space.dueIndex = hosted.GetAppliedIndex()
+		} else if hosted.GetState().HasDeletions() {
 			hosted.space.scheduleDeletionFlush(hosted.GetAppliedIndex(), w.now)
 		}
 		idleShards = append(idleShards, idleShard{hosted: hosted, span: hosted.span, retentionTime: hosted.GetNextRetentionTime()})

@@ -55,8 +55,12 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	if reason := s.monitor.slowReason.Load(); reason != nil {
 		status.SlowReason = *reason
 	}
+	space := s.space.report.Load()
+	status.FreeBytes, status.ReserveBytes = uint64(space.freeBytes), uint64(space.reserveBytes)
 	if err := s.node.checkAddress(); err != nil {
 		status.Problem = err.Error()
+	} else if space.isLow() {
+		status.Problem = space.describeProblem()
 	} else if stall, err := s.log.GetStall(); err != nil {
 		status.Problem = "the log cannot grow: " + err.Error()
 	} else if stall > maxLogStall {
@@ -86,7 +90,7 @@ func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus)
 				described.FlushedIndex, described.Throttled = hosted.flush.flushedIndex, w.IsThrottled(&hosted.Group)
 				described.MemtableBytes, described.UnflushedBytes = uint64(hosted.flush.usage.memtable), uint64(hosted.flush.usage.log)
 				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
-				described.TimeAheadMs = hosted.GetTimeAhead()
+				described.TimeAheadMs, described.LacksSpace = hosted.GetTimeAhead(), hosted.LacksSpace()
 				replicas = append(replicas, described)
 			}
 			return replicas, nil

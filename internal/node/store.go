@@ -17,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -43,6 +44,7 @@ type store struct {
 	scanJobs        chan readJob
 	topologyQueries topologyQueries
 	monitor         *monitor
+	space           spaceMonitor
 	// clientLoops excludes the loops of the workers: see selectLoop.
 	clientLoops     []*eventloop.Loop
 	stopClientLoops []func()
@@ -95,6 +97,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.monitor = newMonitor(s)
+	s.space.initialize()
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))
 	}
@@ -112,6 +115,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.transport.Start()
 	s.startJob(s.confirmAddress)
 	s.startJob(s.monitor.run)
+	s.startJob(s.monitorSpace)
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}
@@ -272,6 +276,8 @@ func (s *store) dispatchMessages(peer *transport.Peer, messages []byte) {
 
 // checkHealth returns what peers should know about this node.
 func (s *store) checkHealth() (flags transport.Flags) {
+	wakeup.Signal(s.space.wake)
+	flags = s.space.report.Load().flags
 	stall, err := s.log.GetStall()
 	s.logStalled.Store(stall > maxLogStall || err != nil)
 	// Another leader is no faster if the peers' disks stall too.

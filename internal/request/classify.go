@@ -3,6 +3,7 @@ package request
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,12 @@ func IsRead(request *onelogv1.Request) bool {
 		}
 	}
 	return true
+}
+
+// AddsData reports whether request has a put or an increment. Both take disk space even
+// for an existing key, until a compaction.
+func AddsData(request *onelogv1.Request) bool {
+	return slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool { return operation.Type == Put || operation.Type == Increment })
 }
 
 // RevealsValue reports whether operation's result can contain the key's value.

@@ -28,16 +28,17 @@ const (
 	ReasonConnectionFailed  = onelogv1.RefusalReason_REFUSAL_REASON_CONNECTION_FAILED
 	ReasonClientClosed      = onelogv1.RefusalReason_REFUSAL_REASON_CLIENT_CLOSED
 	ReasonAbandoned         = onelogv1.RefusalReason_REFUSAL_REASON_ABANDONED
+	ReasonDiskFull          = onelogv1.RefusalReason_REFUSAL_REASON_DISK_FULL
 
 	// ReasonCount exceeds every reason of this release.
-	ReasonCount = ReasonAbandoned + 1
+	ReasonCount = ReasonDiskFull + 1
 )
 
 // GetReasonCode returns the error code that goes with reason.
 func GetReasonCode(reason onelogv1.RefusalReason) onelogv1.ErrorCode {
 	switch reason {
 	case ReasonShardLimit, ReasonShardBacklog, ReasonWorkerLimit, ReasonScanLimit, ReasonFlushRate,
-		ReasonSessionLimit, ReasonNodeMemory, ReasonClientMemory, ReasonClientBacklog, ReasonAbandoned:
+		ReasonSessionLimit, ReasonNodeMemory, ReasonClientMemory, ReasonClientBacklog, ReasonAbandoned, ReasonDiskFull:
 		return onelogv1.ErrorCode_ERROR_CODE_OVERLOADED
 	default:
 		return onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE

@@ -128,6 +128,9 @@ func (s *Shard) startTask(task *Task) {
 	case s.LacksWriteQuorum() && task.IsWrite():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority,
 			fmt.Sprintf("shard %d has too few voters for its replica count: replace the lost nodes, or run onelog set-replicas", s.GetShard())))
+	case s.LacksSpace() && s.leader != nil && request.AddsData(task.Request):
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull,
+			fmt.Sprintf("the disks of shard %d are full, so it accepts only reads and deletes until space is free: see onelog status", s.GetShard())))
 	case task.IsWrite() && s.leader != nil && s.leader.isStalled():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonCommitStalled, fmt.Sprintf("a majority of shard %d cannot append, because its disks are full or stalled: see onelog status", s.GetShard())))
 	case task.IsWrite() && s.refusesWrites && s.IsThrottled():

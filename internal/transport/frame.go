@@ -48,6 +48,13 @@ const (
 // FlagHasLaggingFollower means that the node leads a shard with a live member that needs old entries.
 const FlagHasLaggingFollower Flags = 1 << 4
 
+const (
+	// FlagLowOnSpace means that the node's free disk space is below its reserve.
+	FlagLowOnSpace Flags = 1 << 5
+	// FlagOutOfSpace means that it is so far below that further entries endanger its flushes and rewrites.
+	FlagOutOfSpace Flags = 1 << 6
+)
+
 // FlagCompares means that the sender's release answers probes and wire.KindCompare.
 const FlagCompares Flags = 1 << 7
 

@@ -71,7 +71,7 @@ type Engine struct {
 	ingestLock     chan struct{}
 	stagingCount   atomic.Uint64
 	corruptionOnce sync.Once
-	// isShortOfSpace is true if the last free-space check failed.
+	// isShortOfSpace is the last argument of SetShortOfSpace.
 	isShortOfSpace atomic.Bool
 	// shards is in key order. It is replaced under mutex, never modified.
 	shards         atomic.Pointer[[]*shard]

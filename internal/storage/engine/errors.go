@@ -54,24 +54,3 @@ func (e *Engine) checkError(err error) error {
 	}
 	return err
 }
-
-// checkFreeSpace fails if writing size bytes would use the reserve, which is
-// kept for the log, compactions and the MANIFEST. The first failure makes every
-// shard a candidate for expiry, since no flush will.
-func (e *Engine) checkFreeSpace(size uint64) error {
-	usage, err := e.options.FS.GetDiskUsage(e.options.Directory)
-	if err != nil {
-		return err
-	}
-	reserve := min(maxReserve, usage.TotalBytes/reserveDivisor)
-	if usage.AvailBytes >= reserve+size {
-		e.isShortOfSpace.Store(false)
-		return nil
-	}
-	if !e.isShortOfSpace.Swap(true) {
-		for _, shard := range *e.shards.Load() {
-			e.scheduler.addExpiryCandidate(shard)
-		}
-	}
-	return fmt.Errorf("%d bytes available, %d needed, %d reserved: %w", usage.AvailBytes, size, reserve, ErrNoSpace)
-}

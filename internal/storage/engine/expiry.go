@@ -29,21 +29,28 @@ type rewriteProgress struct {
 // getMinRewriteGain returns the expired bytes below which no shard is worth the syncs of a rewrite.
 func (e *Engine) getMinRewriteGain() uint64 { return (e.tuning.MinExpiredBytes + 127) / 128 }
 
-// isRewriteDue applies Tuning.ExpiredPercent, or a quarter of it on a full disk. Tuning.MinExpiredBytes
+// isRewriteDue applies Tuning.ExpiredPercent, or a twentieth of it on a full disk. Tuning.MinExpiredBytes
 // saves a small shard frequent rewrites, unless it is idle, or so much has expired that they copy little.
 func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (bool, error) {
-	if expiredBytes < e.getMinRewriteGain() {
+	var unmergedBytes uint64
+	if e.isShortOfSpace.Load() {
+		unmergedBytes = shard.unmergedBytes.Load()
+	}
+	if max(expiredBytes, unmergedBytes) < e.getMinRewriteGain() {
 		return false, nil
 	}
 	storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
 	if err != nil {
 		return false, err
 	}
+	if unmergedBytes > storedBytes/unmergedDivisor {
+		return true, nil
+	}
 	percent := e.tuning.ExpiredPercent
 	if e.isShortOfSpace.Load() {
-		percent /= 4
+		percent /= 20
 	}
-	return expiredBytes >= storedBytes/100*percent && (isIdle || expiredBytes >= min(e.tuning.MinExpiredBytes, storedBytes/3*2)), nil
+	return expiredBytes >= max(storedBytes/100*percent, e.getMinRewriteGain()) && (isIdle || expiredBytes >= min(e.tuning.MinExpiredBytes, storedBytes/3*2)), nil
 }
 
 // ReclaimIdle is for a shard that takes too few writes to flush soon. It starts a rewrite if one is due
@@ -135,6 +142,7 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	writer.paths, progress.nextKey = nil, excise.End
 	if isLast {
 		shard.rewrite = nil
+		shard.unmergedBytes.Store(0)
 		shard.discardedBytes.Store(0)
 		e.setExpiryState(shard, histogram, state)
 	}

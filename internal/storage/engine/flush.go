@@ -74,9 +74,11 @@ func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error
 			shard.flushedTime.Store(nil)
 		}
 		shards[i], histograms[i] = shard, shard.histogram.cloneAt(shardTime.GetRetention())
+		previousSize := writer.size
 		if err := cmp.Or(ctx.Err(), e.writeMemtable(&writer, shard, request, histograms[i])); err != nil {
 			return fmt.Errorf("flush shard %d: %w", request.Span.Shard, err)
 		}
+		shard.unmergedBytes.Add(writer.size - previousSize)
 	}
 	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{}); err != nil {
 		return fmt.Errorf("flush: %w", err)

@@ -21,6 +21,8 @@ type Installer struct {
 	span    keyspace.Span
 	writer  tableWriter
 	lastKey []byte
+	// maxSize is 0 unless ForbidGrowth has set it.
+	maxSize uint64
 	// The expiry times of data records and of idempotency records.
 	deadlines, retentions stagedHistogram
 	err                   error
@@ -68,7 +70,7 @@ func (i *Installer) addRecord(key, value []byte) error {
 	if err := i.writer.addEntry(key, value); err != nil || len(i.writer.paths) == tableCount {
 		return err
 	}
-	return i.writer.engine.checkFreeSpace(0)
+	return i.checkSpace()
 }
 
 // Commit atomically and durably replaces the whole span with state and the
@@ -115,6 +117,7 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	}
 	writer.paths, shard.rewrite = nil, nil
 	shard.discardedBytes.Store(0)
+	shard.unmergedBytes.Store(0)
 	e.setExpiryState(shard, histogram, state)
 	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
 	return nil

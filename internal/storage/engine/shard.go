@@ -38,6 +38,9 @@ type shard struct {
 	// discardableHitCount counts the lookups of discardable records since the last flush.
 	discardableHitCount atomic.Uint64
 
+	// unmergedBytes counts what flushes have written since the last rewrite or installation, or since Open.
+	unmergedBytes atomic.Uint64
+
 	// lock serializes the flushes, installations and rewrite chunks of the
 	// span, and guards the fields below.
 	lock chan struct{}

@@ -89,7 +89,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		Logger:                     pebbleLogger{e},
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.checkError(info.Details) },
-			BackgroundError: e.handleMaintenanceError,
+			BackgroundError: e.handleCompactionError,
 		},
 	}
 	options.Levels[0] = pebble.LevelOptions{

@@ -28,6 +28,9 @@ type maintainer struct {
 	spaceError atomic.Pointer[error]
 	// isOutOfSpace reports whether the previous pass met ENOSPC.
 	isOutOfSpace bool
+	// See Store.SetFreeSpaceMargin and Store.LacksSpace.
+	marginBytes atomic.Int64
+	lacksSpace  atomic.Bool
 
 	// control may be ahead of its file, while isControlDirty.
 	control        *controlFile

@@ -20,6 +20,14 @@ func (s *Store) GetRoom(unsubmittedBytes int64) (room int64, isLow bool) {
 	return room, room < reserve/4
 }
 
+// LimitAppends lowers the room to about sizeBytes, until the next call.
+func (s *Store) LimitAppends(sizeBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.appendLimit = sizeBytes + s.getReserve()
+	s.updateHeadroom()
+}
+
 // getHeadroom returns the unused replay budget. It requires s.mutex.
 func (s *Store) getHeadroom(pinned *segment) int64 {
 	return s.options.ReplayBudget - s.index.getMovedSize() - s.index.getAge(pinned)
@@ -40,11 +48,12 @@ func (s *Store) updateHeadroom() (usesReserve bool) {
 			headroom = s.getReserve()
 		}
 	}
-	s.headroom.Store(headroom)
+	s.headroom.Store(min(headroom, s.appendLimit))
 	return usesReserve
 }
 
 // takeHeadroom follows a frame. It searches the shards only near the limit. It requires s.mutex.
 func (s *Store) takeHeadroom(size int64) (usesReserve bool) {
+	s.appendLimit -= size
 	return s.headroom.Add(-size) < s.getReserve() && s.updateHeadroom()
 }

@@ -41,7 +41,7 @@ func (s *Store) GetStats() Stats {
 
 // GetFlushCandidates returns the shards with unflushed entries that are older
 // than 3/4 of the age limit or were moved aside, oldest first. While the
-// disk is full, it returns every shard whose flush can free a segment.
+// disk is nearly full, it returns every shard whose flush can free a segment.
 func (s *Store) GetFlushCandidates() []uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -50,7 +50,7 @@ func (s *Store) GetFlushCandidates() []uint32 {
 		// The log may have stopped growing, so the shards that cause the lag must be among them.
 		age = min(age, s.index.getAge(pinned)-1)
 	}
-	if s.maintainer.getSpaceError() != nil {
+	if s.maintainer.getSpaceError() != nil || s.LacksSpace() {
 		age = min(age, s.index.getActiveSegment().dataSize)
 	}
 	return s.index.findShardsOlderThan(age)

@@ -13,6 +13,7 @@ package logstore
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,8 @@ type Store struct {
 	spareBytes int64
 	// currentShards have no replica that lags.
 	currentShards map[uint32]bool
+	// appendLimit bounds the headroom: see LimitAppends.
+	appendLimit int64
 
 	// spares carries prepared segments from the maintainer to the writer.
 	spares     chan *segment
@@ -105,7 +108,7 @@ func openStore(options Options) (*Store, error) {
 	}
 	r.control.startBoot(r.shardFrameNumber)
 	s := &Store{
-		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{},
+		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{}, appendLimit: math.MaxInt64,
 		initialShards: r.copyShardLogs(), initialNodeState: r.nodeState, boots: r.control.boots,
 		spares:  make(chan *segment, max(spareSegmentCount, len(r.spares))),
 		closing: make(chan struct{}), failed: make(chan struct{}), writerDone: make(chan struct{}),

@@ -16,6 +16,35 @@ const (
 	maxFreeSpace     = 2 << 30
 )
 
+// GetFreeSpaceTarget returns the free bytes that the log leaves on a disk, before any margin.
+func GetFreeSpaceTarget(totalBytes uint64) int64 {
+	return int64(min(totalBytes/freeSpaceDivisor, maxFreeSpace))
+}
+
+// GetSegmentSize returns Options.SegmentSize, with its default and limits applied.
+func (s *Store) GetSegmentSize() int64 { return s.options.SegmentSize }
+
+// SetFreeSpaceMargin makes the log leave marginBytes more than GetFreeSpaceTarget. isMissed
+// tells that less is free now, which the log would otherwise notice only at its next segment.
+func (s *Store) SetFreeSpaceMargin(marginBytes int64, isMissed bool) {
+	if s.maintainer.marginBytes.Store(marginBytes); isMissed || s.LacksSpace() {
+		wakeup.Signal(s.maintainer.wake)
+	}
+}
+
+// LacksSpace reports whether the log has dropped what it can, and still misses its target of free space.
+func (s *Store) LacksSpace() bool { return s.maintainer.lacksSpace.Load() }
+
+// GetDroppableSize returns the size of the segments that the log can drop once their shards have flushed.
+func (s *Store) GetDroppableSize() (size int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, retained := range s.index.segments[:max(len(s.index.segments)-2, 0)] {
+		size += retained.size
+	}
+	return size
+}
+
 // canDrop reports whether a segment is free to go once its entries are. The
 // newest sealed segment stays, because recovery starts from its checkpoint.
 func (m *maintainer) canDrop(target *segment) bool {
@@ -69,8 +98,7 @@ func (m *maintainer) dropSegments() error {
 	if err != nil {
 		return fmt.Errorf("get disk usage of %s: %w", s.directory.path, err)
 	}
-	freeSpace := min(usage.TotalBytes/freeSpaceDivisor, maxFreeSpace)
-	shortfall := int64(freeSpace - min(freeSpace, usage.AvailBytes))
+	shortfall := GetFreeSpaceTarget(usage.TotalBytes) + m.marginBytes.Load() - int64(usage.AvailBytes)
 	if m.isOutOfSpace || s.queue.getWriterSpaceError() != nil {
 		shortfall = max(shortfall, 1)
 	}
@@ -93,6 +121,7 @@ func (m *maintainer) dropSegments() error {
 		m.control.firstSequence, m.isControlDirty = oldest.sequence+1, true
 		m.dropped, shortfall = append(m.dropped, oldest), shortfall-oldest.size
 	}
+	m.lacksSpace.Store(shortfall > 0)
 	for _, moved := range slices.Clone(s.index.movedSegments) {
 		if !s.isReplaying && !slices.ContainsFunc(moved.movedShards, func(id uint32) bool { return s.index.hasUnflushedEntries(id, moved) }) {
 			m.releaseMovedFile(moved)

@@ -46,7 +46,7 @@ var faults = []fault{
 	{"disk stall", (*injection).stallTargetDisk},
 	{"write error", (*injection).failMutation},
 	{"read error", (*injection).failRead},
-	{"full disk", (*injection).fillTargetDisk},
+	{"full disks", (*injection).fillDisks},
 	{"bit flip", (*injection).flipRandomBit},
 	{"empty disk", (*injection).wipeDisk},
 	{"unmounted disk", (*injection).unmountDisk},
@@ -246,10 +246,18 @@ func (i *injection) failRead() {
 	}
 }
 
-func (i *injection) fillTargetDisk() {
+func (i *injection) fillDisks() {
 	i.target.fillDisk(pickOne(i.random, 0, i.random.Int64N(64<<10)))
+	// On further nodes the free space is about the reserve, so that the workload can use it up.
+	others := i.getOtherNodes(i.target)
+	others = others[:pickOne(i.random, 0, i.random.IntN(len(others)), len(others))]
+	for _, machine := range others {
+		machine.fillDisk(i.random.Int64N(512 << 10))
+	}
 	time.Sleep(i.duration)
-	i.target.restoreDiskSpace()
+	for _, machine := range append(others, i.target) {
+		machine.restoreDiskSpace()
+	}
 }
 
 func (i *injection) flipRandomBit() {

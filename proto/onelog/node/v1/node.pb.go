@@ -1112,7 +1112,9 @@ type ReplicaStatus struct {
 	// Why the replica does not vote yet: its disk may be old, and too few voters answer.
 	WaitReason string `protobuf:"bytes,25,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// Why the replica has stopped: the shard's replicas have committed different entries.
-	Divergence    string `protobuf:"bytes,26,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	Divergence string `protobuf:"bytes,26,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// The shard refuses writes that add data, because no live majority has disk space.
+	LacksSpace    bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1310,13 @@ func (x *ReplicaStatus) GetDivergence() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State NodeStatus_State       `protobuf:"varint,1,opt,name=state,proto3,enum=onelog.node.v1.NodeStatus_State" json:"state,omitempty"`
@@ -1339,7 +1348,10 @@ type NodeStatus struct {
 	// Why the node counts as slower than its peers, and therefore yields its leaderships.
 	SlowReason string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The only recovery whose steps the store accepts. 0 after a start.
-	RecoveryId    uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	RecoveryId uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// The disk counts as full while free_bytes is below reserve_bytes.
+	FreeBytes     uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	ReserveBytes  uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1522,20 @@ func (x *NodeStatus) GetSlowReason() string {
 func (x *NodeStatus) GetRecoveryId() uint64 {
 	if x != nil {
 		return x.RecoveryId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReserveBytes() uint64 {
+	if x != nil {
+		return x.ReserveBytes
 	}
 	return 0
 }
@@ -2813,7 +2839,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xd7\x06\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xf8\x06\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -2847,7 +2873,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"waitReason\x12\x1e\n" +
 	"\n" +
 	"divergence\x18\x1a \x01(\tR\n" +
-	"divergence\"\xd4\a\n" +
+	"divergence\x12\x1f\n" +
+	"\vlacks_space\x182 \x01(\bR\n" +
+	"lacksSpace\"\x98\b\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -2874,7 +2902,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
 	"slowReason\x12\x1f\n" +
 	"\vrecovery_id\x18( \x01(\x04R\n" +
-	"recoveryId\x1a;\n" +
+	"recoveryId\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
+	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +

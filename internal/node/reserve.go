@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/transport"
+)
+
+// A node keeps a reserve of free disk space for what frees space: deletes, flushes, rewrites
+// and changes of membership. See journal/full-disks.md.
+
+// maxWorkspace exceeds what the rewrite of a large shard writes before it frees any table.
+const maxWorkspace = 512 << 20
+
+// spaceReport is the result of one measurement. The zero value reports no problem.
+type spaceReport struct {
+	// flags has FlagLowOnSpace and FlagOutOfSpace.
+	flags transport.Flags
+	// The node is low on space while freeBytes is below reserveBytes.
+	freeBytes, reserveBytes int64
+}
+
+func (r *spaceReport) isLow() bool { return r.flags&transport.FlagLowOnSpace != 0 }
+
+func (r *spaceReport) describeProblem() string {
+	return fmt.Sprintf("%v: %s are free, and the reserve is %s; delete records, enlarge the disk or add nodes",
+		syscall.ENOSPC, humanize.IBytes(uint64(r.freeBytes)), humanize.IBytes(uint64(r.reserveBytes)))
+}
+
+// spaceSample is the input of a spaceReport.
+type spaceSample struct {
+	freeBytes int64
+	// The accepted writes need a flush, and the log may need a further segment.
+	memtableBytes, segmentSize int64
+	// workspace is what the rewrite of a shard needs, and baseBytes is the part of the reserve for all else.
+	workspace, baseBytes int64
+	// droppableBytes is what the log can free after flushes.
+	droppableBytes int64
+}
+
+func (s *spaceSample) getReserve() int64 {
+	return s.memtableBytes + s.segmentSize + s.workspace + s.baseBytes
+}
+
+// getAppendLimit returns the bytes that the log may take until the next sample, so that no burst
+// overruns the reserve. Each is written twice. The minimum is for deletes and elections.
+func (s *spaceSample) getAppendLimit() int64 {
+	return max(s.freeBytes-s.getReserve(), 0)/2 + s.baseBytes/32
+}
+
+func (s *spaceSample) buildReport(previous transport.Flags) *spaceReport {
+	getHysteresis := func(flag transport.Flags) int64 {
+		if previous&flag == 0 {
+			return 0
+		}
+		return s.baseBytes / 8
+	}
+	report := &spaceReport{freeBytes: s.freeBytes, reserveBytes: s.getReserve() + getHysteresis(transport.FlagLowOnSpace)}
+	if s.freeBytes < s.getReserve()-s.baseBytes/2+getHysteresis(transport.FlagOutOfSpace) {
+		report.flags = transport.FlagOutOfSpace
+	} else {
+		// The flushes fit, so the log will shrink.
+		report.reserveBytes = max(report.reserveBytes-s.droppableBytes, 0)
+	}
+	if s.freeBytes < report.reserveBytes {
+		report.flags |= transport.FlagLowOnSpace
+	}
+	return report
+}
+
+// spaceMonitor measures the free space on its own goroutine, because that can block.
+type spaceMonitor struct {
+	wake   chan struct{}
+	report atomic.Pointer[spaceReport]
+}
+
+func (m *spaceMonitor) initialize() {
+	m.wake = make(chan struct{}, 1)
+	m.report.Store(&spaceReport{})
+}
+
+// monitorSpace measures at each tick of the transport.
+func (s *store) monitorSpace() {
+	for {
+		previous := s.space.report.Load()
+		// The log and the engine report a failing disk.
+		if next, err := s.measureSpace(previous); err == nil {
+			if s.space.report.Store(next); next.isLow() && !previous.isLow() {
+				s.logger.Warn("the disk is full", "problem", next.describeProblem())
+			} else if !next.isLow() && previous.isLow() {
+				s.logger.Info("the disk has space again", "free_bytes", next.freeBytes)
+			}
+		}
+		select {
+		case <-s.space.wake:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// measureSpace also tells the log and the engine to free space, well before the node is low on it.
+func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
+	usage, err := s.config.FS.GetDiskUsage(s.node.directory.joinPath(TablesName))
+	if err != nil {
+		return nil, err
+	}
+	logTarget := logstore.GetFreeSpaceTarget(usage.TotalBytes)
+	sample := spaceSample{freeBytes: int64(usage.AvailBytes), segmentSize: s.log.GetSegmentSize(), baseBytes: logTarget * 5 / 8}
+	for _, w := range s.workers {
+		sample.memtableBytes += w.memtableBytes.Load()
+	}
+	// A memtable that is being flushed counts twice: in memory, and as a table.
+	logMargin := 2*sample.memtableBytes + sample.segmentSize
+	if sample.freeBytes < logTarget+logMargin+maxWorkspace {
+		sample.workspace, sample.droppableBytes = min(s.engine.GetLargestShardSize(), maxWorkspace), s.log.GetDroppableSize()
+	}
+	logMargin += sample.workspace
+	s.log.SetFreeSpaceMargin(logMargin, sample.freeBytes < logTarget+logMargin)
+	s.log.LimitAppends(sample.getAppendLimit())
+	next := sample.buildReport(previous.flags)
+	s.engine.SetShortOfSpace(next.isLow() || s.log.LacksSpace())
+	return next, nil
+}
+
+// limitSnapshotSize lets an excluded replica install only a snapshot that frees space.
+func (s *store) limitSnapshotSize(ctx context.Context, shard uint32, installer *engine.Installer) error {
+	if !s.space.report.Load().isLow() {
+		return nil
+	}
+	w := s.getWorker(shard)
+	isExcluded, err := callWorker(ctx, w, func() (bool, error) { return w.shards[shard] != nil && w.shards[shard].IsExcluded(), nil })
+	if err != nil || !isExcluded {
+		return err
+	}
+	return installer.ForbidGrowth()
+}
