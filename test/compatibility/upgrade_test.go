@@ -26,8 +26,8 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// releasedCommit is release 1.0.0.
-const releasedCommit = "9f1453e"
+// releasedCommits has the released commit of each earlier format version, from 1, which is release 1.0.0.
+var releasedCommits = []string{"9f1453e", "cd3bed9"}
 
 // maxBenchInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
@@ -50,10 +50,10 @@ func (r benchResult) addResult(other benchResult) benchResult {
 	return benchResult{r.refusedCount + other.refusedCount, r.stallTime + other.stallTime}
 }
 
-func buildReleasedBinary(t *testing.T) string {
+func buildReleasedBinary(t *testing.T, commit string) string {
 	directory := t.TempDir()
 	build := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c",
-		`git -C ../.. archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o onelog ./cmd/onelog`, "build", releasedCommit, directory)
+		`git -C ../.. archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath -buildvcs=false -o onelog ./cmd/onelog`, "build", commit, directory)
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return filepath.Join(directory, "onelog")
@@ -100,8 +100,15 @@ func hasDiskStalled(c *clustertest.Cluster) bool {
 	return stalledCount > len(c.GetNodes())/2
 }
 
-func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
-	released, current := buildReleasedBinary(t), devtest.BuildBinary(t)
+func TestExternalUpgrade_RollsFromEachReleaseUnderLoad(t *testing.T) {
+	for index, commit := range releasedCommits {
+		version := uint32(index + 1)
+		t.Run(fmt.Sprint("v", version), func(t *testing.T) { requireRollingUpgrade(t, buildReleasedBinary(t, commit), version) })
+	}
+}
+
+func requireRollingUpgrade(t *testing.T, released string, releasedVersion uint32) {
+	current := devtest.BuildBinary(t)
 	// Nodes start through this link.
 	link := filepath.Join(t.TempDir(), "onelog")
 	require.NoError(t, os.Symlink(released, link))
@@ -123,7 +130,7 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 		nodeID uint32
 		binary string
 	}{{1, current}, {2, current}, {3, current}, {2, released}, {2, current}, {4, current}} {
-		require.EqualValues(t, 1, restartNode(step.nodeID, step.binary).FormatVersion)
+		require.Equal(t, releasedVersion, restartNode(step.nodeID, step.binary).FormatVersion)
 		load.WaitForProgress()
 		c.RequireSuccess("verify")
 	}
@@ -140,14 +147,14 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	}
 	selectBinary(current)
 	c.RequireSuccess("verify")
-	require.Contains(t, c.RequireSuccess("status"), fmt.Sprintf("1 (%d once these nodes run this release: 5)", format.CurrentVersion))
+	require.Contains(t, c.RequireSuccess("status"), fmt.Sprintf("%d (%d once these nodes run this release: 5)", releasedVersion, format.CurrentVersion))
 	require.NoError(t, c.Terminate(5))
 	oldDirectory := filepath.Join(t.TempDir(), "old")
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(c.GetDataDirectory(5))))
 	restartNode(5, current)
 	c.WaitUntil("the format version has risen", func(status *cluster.Status) bool { return status.FormatVersion == format.CurrentVersion })
 	// Nodes of release 1.0.0 report a stalled disk as overload. This test stalls none, but its host may.
-	if result := stopBench(); result.stallTime == 0 && !hasDiskStalled(c) {
+	if result := stopBench(); releasedVersion > 1 || result.stallTime == 0 && !hasDiskStalled(c) {
 		require.Zero(t, result.refusedCount)
 	}
 	stopBench = startBench(t, released, c) // Each series runs once more, wholly in the current version.
@@ -160,10 +167,10 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	selectBinary(released)
 	c.RequireFailure("unsupported format version", "backup", "--check", backupDirectory)
 
-	// The first release leaves a marked directory unchanged.
+	// The older release leaves a marked directory unchanged.
 	require.NoError(t, c.Terminate(5))
 	before := readDirectory(t, c.GetDataDirectory(5))
-	c.RequireFailure(fmt.Sprintf("topology: version %d, expected 1: unsupported format version", format.CurrentVersion), c.GetNodes()[4].Command[1:]...)
+	c.RequireFailure(fmt.Sprintf("topology: version %d, expected %d: unsupported format version", format.CurrentVersion, releasedVersion), c.GetNodes()[4].Command[1:]...)
 	require.Equal(t, before, readDirectory(t, c.GetDataDirectory(5)))
 
 	// It cannot rejoin with a directory from before the upgrade.
@@ -177,7 +184,7 @@ func TestExternalUpgrade_RollsFromFirstReleaseUnderLoad(t *testing.T) {
 	})
 
 	// It cannot join with an empty directory either, nor receive the backup.
-	const refusal = "supports format version 1"
+	refusal := fmt.Sprint("supports format version ", releasedVersion)
 	c.WipeNode(5)
 	require.NoError(t, c.Restart(5))
 	empty := c.StartEmptyNodes(1)
@@ -196,7 +203,9 @@ func checkBenchRun(host clock.Host, bench *exec.Cmd) (result benchResult, err er
 	var diagnostics strings.Builder
 	bench.Stderr = &diagnostics
 	var output []byte
+	startTime := time.Now()
 	result.stallTime = host.MeasureStalls(func() { output, err = bench.Output() })
+	elapsed := time.Since(startTime)
 	type latency struct {
 		MaxMilliseconds float64 `json:"max"`
 	}
@@ -212,7 +221,8 @@ func checkBenchRun(host clock.Host, bench *exec.Cmd) (result benchResult, err er
 	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > report.DroppedCount+report.RefusedCount {
 		return result, errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
 	}
-	longest := time.Duration(max(report.WriteLatency.MaxMilliseconds, report.ReadLatency.MaxMilliseconds)) * time.Millisecond
+	// Releases after 1.0.0 report --timeout as the latency of a request that they never sent. No real latency exceeds elapsed.
+	longest := min(elapsed, time.Duration(max(report.WriteLatency.MaxMilliseconds, report.ReadLatency.MaxMilliseconds))*time.Millisecond)
 	if longest > maxLatency+result.stallTime {
 		return result, fmt.Errorf("a request waited for %v with stalls of %v, expected at most %v without them:\n%s", longest, result.stallTime, maxLatency, output)
 	}
