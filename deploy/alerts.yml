@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is damaged, cannot write, or has no majority of clocks"
           description: "'onelog status' names the cause."
+      - alert: OneLogDamagedReplica
+        expr: onelog_damaged_replicas > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged replicas that no peer has repaired"
+          description: "'onelog status' names the shards and their keys. Start the other nodes of those shards."
       - alert: OneLogNodeNotReady
         expr: onelog_node_ready == 0
         for: 15m

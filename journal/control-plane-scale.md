@@ -63,7 +63,7 @@ per 20 ms times the node count.
 
 `init --shards 20000` on five nodes failed after the 30 s timeout of the first `Join`. The node wrote the first states as a flush does, with one
 table and one sync per shard, which took 31 s. A longer timeout would have kept a cost that grows with the shard count and the disk's sync time.
-The states now share one table, which the first compaction splits. `init` takes 5 s and the cluster is healthy after 8 s, in one run on a busy
+The states then shared one table, which the first compaction splits, and now share [at most 256](damaged-replicas.md). `init` takes 5 s and the cluster is healthy after 8 s, in one run on a busy
 host. Opening the store still takes about 2 s of each `Join`.
 
 Such a cluster works but is slow. With 20,001 replicas on every node, a load of 10 million keys left 72,000 table files per node and stalled the logs,

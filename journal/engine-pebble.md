@@ -13,7 +13,7 @@ Pebble assumes that it owns the process: it exits on a MANIFEST error or corrupt
 | A failed compaction is retried at once. The default scheduler also polls every 100 ms, and its goroutine leaks when `Open` fails late. | An own `CompactionScheduler`: no timer when idle, and 1 s between attempts after a failure. |
 | The table statistics collector loops on a read error and opens every table at startup. | Disabled. Compactions are therefore not prioritized by tombstones. |
 | With the WAL disabled, `Open` still creates a log file, and `Close` writes a trailer to it. The OPTIONS file has no checksum. | The wrapper stores neither. |
-| Corruption calls `Fatalf` by default. | `EventListener.DataCorruption` stops the engine and tells the node. |
+| Corruption calls `Fatalf` by default. | `EventListener.DataCorruption` marks [the table's shard](damaged-replicas.md), or else stops the engine. |
 | Tables are written in 4 KiB system calls, and the last 1 MiB always stays dirty until the final sync. | The wrapper writes 256 KiB at a time and starts its writeback. The effect on the log's sync latency was not measured separately. |
 | Ingestion never stalls. | `Flush` waits at three times the target depth of level 0. |
 | Pebble's mutex is held across table reads during an excise. | Not changed. A simulation may stall writes and syncs, but not table reads. |

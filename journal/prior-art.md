@@ -28,7 +28,7 @@ The statements about other systems come from a survey made before the project. *
 | A table property as the only flushed index | Also rejected by TiKV (`tikv/rfcs`, `text/0094-remove-kv-wal.md`) | Compaction does not preserve it. OneLog stamps it for inspection only |
 | Rebuild deduplication state from the log | YugabyteDB (14013) | Restart time then grows with the retry window |
 | Limit snapshots at the sender only | CockroachDB (74694) | Many senders overload one receiver |
-| Fetch single damaged entries from peers | TigerBeetle (`docs/internals/vsr.md`) | etcd Raft cannot represent a gap in its log. OneLog rebuilds the store instead |
+| Fetch single damaged entries from peers | TigerBeetle (`docs/internals/vsr.md`) | etcd Raft cannot represent a gap in its log. OneLog [copies the shard](damaged-replicas.md) instead |
 | Lease reads | LeaseGuard (https://arxiv.org/html/2512.15659v1) | ReadIndex needs no assumption about clocks |
 | Keep values in the log | XLL (https://www.usenix.org/conference/nsdi26/presentation/shawger); Nezha (https://arxiv.org/abs/2603.09122v1) | A balance is about the size of a pointer to it, and the ring could no longer be recycled |
 

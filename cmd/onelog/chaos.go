@@ -22,8 +22,8 @@ func newChaosCommand() *cobra.Command {
 		Use:   "chaos",
 		Short: "Inject faults under load and check the recorded history",
 		Long: `Start a temporary local cluster, and run clients against it while a seeded schedule kills,
-pauses and partitions nodes, and fills, wipes or rolls back their disks. Then check every recorded
-operation, compare the replicas, and print a summary per promise.
+pauses and partitions nodes, fills, wipes or rolls back their disks, and flips bits in their tables.
+Then check every recorded operation, compare the replicas, and print a summary per promise.
 
 With --endpoints (ONELOG_ENDPOINTS is ignored), start no cluster and inject nothing: only
 record and check, while you inject faults into an existing test cluster. It must be healthy

@@ -69,6 +69,8 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 		health = "partly unavailable"
 	case len(status.DiskFullShards) > 0:
 		health = "disks are full, and writes that add data are refused"
+	case len(status.DamagedReplicas) > 0:
+		health = "some replicas are damaged"
 	case len(status.TimeAheadShards) > 0:
 		health = "shard time is ahead of the clocks"
 	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.LacksClusterTime }):
@@ -86,6 +88,7 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 		return err
 	}
 	printShardProblems(output, status.DivergedReplicas)
+	printShardProblems(output, status.DamagedReplicas)
 	if printShardProblems(output, status.WaitingReplicas); len(status.WaitingReplicas) > 0 {
 		fmt.Fprintln(output, `Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`)
 	}

@@ -153,7 +153,8 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
 		case shardID == keyspace.MetadataShard:
 			shard.Source = SourceTopology
-		case len(report.Replicas) > 0:
+		case report.Membership != nil:
+			// Only a replica that has loaded its state reports a membership.
 			survivor := chooseSurvivor(report)
 			shard.Source, shard.SourceNodeID, shard.Index = SourceReplica, survivor.NodeID, survivor.Status.LastIndex
 		case manifest == nil:
@@ -176,14 +177,15 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 }
 
 // chooseSurvivor returns the replica that Raft would elect: the one whose last
-// entry has the highest term, and then the highest index.
+// entry has the highest term, and then the highest index. Among equal logs it prefers an intact replica.
 func chooseSurvivor(report *planner.ShardReport) planner.Replica {
 	// The terms of a replica that an earlier recovery replaced are not comparable.
 	current := slices.DeleteFunc(slices.Clone(report.Replicas), func(replica planner.Replica) bool {
 		return replica.Status.Membership.GetVersion()+membershipGap <= report.Membership.GetVersion()
 	})
 	return slices.MaxFunc(current, func(a, b planner.Replica) int {
-		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex))
+		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex),
+			cmp.Compare(len(b.Status.Damage), len(a.Status.Damage)))
 	})
 }
 

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,9 @@ import (
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 )
 
@@ -77,5 +81,28 @@ func TestRecover_TakesOnlyShardsWithoutSurvivorFromBackup(t *testing.T) {
 	c.WaitUntil("every shard has a leader", func(status *cluster.Status) bool { return status.AllShardsHaveLeader })
 	c.RequireSuccess("node", "remove", lost)
 	require.False(t, slices.ContainsFunc(c.WaitHealthy().Nodes, func(node cluster.NodeStatus) bool { return node.ID == lostNodeIDs[0] }))
+	require.Equal(t, load.GetCounts(), c.ReadCounts())
+}
+
+func TestRecover_TakesAShardFromBackupIfNoReplicaCanLoadItsState(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 2})
+	backupDirectory, tableDirectory := filepath.Join(t.TempDir(), "backup"), filepath.Join(c.GetDataDirectory(1), node.TablesName)
+	load := c.StartLoad()
+	load.Stop()
+	c.RequireSuccess("backup", backupDirectory)
+	require.NoError(t, c.Kill(1))
+	report, err := engine.Inspect(disk.NewOS(), tableDirectory)
+	require.NoError(t, err)
+	for _, table := range slices.DeleteFunc(report.Tables, func(table engine.TableReport) bool { return table.FirstSlot != 0 }) {
+		require.NoError(t, os.WriteFile(filepath.Join(tableDirectory, table.File), make([]byte, table.SizeBytes), 0o600))
+	}
+	require.NoError(t, c.Restart(1))
+	c.WaitUntil("only shard 1 is damaged and has no leader", func(status *cluster.Status) bool {
+		return len(status.DamagedReplicas) == 1 && slices.Equal(status.LeaderlessShards, []uint32{1})
+	})
+	output := c.RequireSuccess("recover", "--backup", backupDirectory, "--accept-data-loss", "--json")
+	require.Len(t, clustertest.DecodeJSON[backup.Recovery](t, output).Shards, 1)
+	c.WaitHealthy()
 	require.Equal(t, load.GetCounts(), c.ReadCounts())
 }

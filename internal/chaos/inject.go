@@ -48,6 +48,8 @@ func (i *injector) runFault(ctx context.Context, fault Fault) error {
 		err = i.fillDisks(ctx, fault)
 	case KindWipe, KindRollBack:
 		err = i.replaceDisks(ctx, fault)
+	case KindFlipBits:
+		err = i.flipBits(ctx, fault)
 	default:
 		err = i.stopAndRejoin(ctx, fault)
 	}
@@ -59,7 +61,7 @@ func (i *injector) runFault(ctx context.Context, fault Fault) error {
 }
 
 // checkRecovery waits for a healthy cluster. A store that was replaced although
-// its disk was intact is a violation, because the repair may have hidden a bug.
+// its disk was intact, apart from tables, is a violation, because the repair may have hidden a bug.
 func (i *injector) checkRecovery(ctx context.Context, fault Fault) error {
 	if err := i.waitForRecovery(ctx); err != nil {
 		return err

@@ -20,6 +20,7 @@ const (
 	checkRejoin       = "rejoin_within_30s"
 	checkIntactDisk   = "intact_disk_kept"
 	checkRepair       = "disk_repaired"
+	checkTableRepair  = "damaged_table_repaired"
 	checkProgress     = "progress_after_healing"
 	checkProcesses    = "no_process_exit"
 )
@@ -39,7 +40,7 @@ var promises = []struct {
 	{"4. A shard without a majority refuses requests", []string{checkNoMajority}},
 	{"5. A replica rejoins within 30 seconds", []string{checkRejoin, checkIntactDisk}},
 	{"6. An empty or old disk is repaired", []string{checkRepair}},
-	{"The cluster recovers by itself", []string{checkProgress, checkProcesses}},
+	{"The cluster recovers by itself", []string{checkProgress, checkTableRepair, checkProcesses}},
 }
 
 // Promise is the result of the checks of one promise.

@@ -11,7 +11,7 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// The kinds of faults. Only KindKillMajority, KindKillAll, KindFillAllDisks and KindSplit affect
+// The kinds of faults. Only KindKillMajority, KindKillAll, KindFillAllDisks, KindFlipBits and KindSplit affect
 // more than two nodes, and no other fault overlaps the loss of a disk.
 const (
 	KindKill         Kind = "kill"
@@ -26,10 +26,11 @@ const (
 	KindRollBack     Kind = "roll_back_disk"
 	KindFillDisk     Kind = "fill_disk"
 	KindFillAllDisks Kind = "fill_all_disks"
+	KindFlipBits     Kind = "flip_bits"
 )
 
 // allKinds starts with the kinds that a short run should not miss.
-var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate, KindFillDisk, KindFillAllDisks}
+var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate, KindFillDisk, KindFillAllDisks, KindFlipBits}
 
 // Fault is one element of a schedule.
 type Fault struct {
@@ -76,7 +77,7 @@ func generateFault(random *rand.Rand, kind Kind, nodeCount int, includesLeader b
 	switch kind {
 	case KindKillMajority:
 		targetCount = nodeCount - 2
-	case KindKillAll, KindFillAllDisks, KindSplit:
+	case KindKillAll, KindFillAllDisks, KindFlipBits, KindSplit:
 		targetCount = nodeCount
 	}
 	fault := Fault{

@@ -77,8 +77,9 @@ func TestController_RebuildsBadDiskOfMetadataLeader(t *testing.T) {
 					c.RequireFailure("is damaged", "inspect", "--data-dir", directory)
 				}
 				require.NoError(t, c.Restart(nodeID))
-				c.WaitUntil("the node has a new store with all replicas", func(status *cluster.Status) bool {
-					return status.Healthy && getStoreID(t, c, nodeID) != storeID
+				// Damaged tables are repaired within the store.
+				c.WaitUntil("the node has all replicas", func(status *cluster.Status) bool {
+					return status.Healthy && (getStoreID(t, c, nodeID) == storeID) == (name == "corrupt tables")
 				})
 				load.Stop()
 			})

@@ -33,7 +33,7 @@ type Status struct {
 	// AllShardsHaveLeader is true if LeaderlessShards is empty.
 	AllShardsHaveLeader bool `json:"all_shards_have_leader"`
 	// Healthy is true if, in addition, every shard's members are exactly its
-	// placement, running, caught up and know cluster time, no disk is full, and TimeAheadShards is empty.
+	// placement, running, intact, caught up and know cluster time, no disk is full, and TimeAheadShards is empty.
 	Healthy bool `json:"healthy"`
 	// LeaderlessShards have no leader that a majority follows.
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
@@ -41,6 +41,8 @@ type Status struct {
 	WaitingReplicas []ShardProblem `json:"waiting_replicas"`
 	// DivergedReplicas have stopped, because their shard has committed two histories.
 	DivergedReplicas []ShardProblem `json:"diverged_replicas"`
+	// DamagedReplicas have failed a checksum, and are not repaired yet.
+	DamagedReplicas []ShardProblem `json:"damaged_replicas"`
 	// UnderReplicatedShards have fewer running, caught-up voters than placed.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
 	// MovingShards have a membership that differs from their placement.
@@ -190,6 +192,7 @@ func (s *Survey) GetStatus() *Status {
 		LeaderlessShards:      []uint32{},
 		WaitingReplicas:       s.ListWaitingReplicas(nil),
 		DivergedReplicas:      s.listProblems((*nodev1.ReplicaStatus).GetDivergence),
+		DamagedReplicas:       s.listProblems((*nodev1.ReplicaStatus).GetDamage),
 		UnderReplicatedShards: []uint32{},
 		MovingShards:          []uint32{},
 		SpreadShards:          listSpreadShards(s.Topology),
@@ -230,7 +233,7 @@ func (s *Survey) GetStatus() *Status {
 	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
 	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0 &&
-		!slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull })
+		len(result.DamagedReplicas) == 0 && !slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull })
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result

@@ -65,7 +65,7 @@ func (g *Group) scheduleCampaign() {
 	if rank > 0 {
 		g.election.ticksLeft = rank + 1
 	}
-	if g.host.IsUnfit() {
+	if g.host.IsUnfit() || g.isDamaged {
 		// The other replicas campaign first.
 		g.election.ticksLeft += stableTicks
 	}

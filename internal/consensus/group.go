@@ -97,7 +97,8 @@ type Group struct {
 	divergence divergence
 	// caughtUp is set once the applied index has reached a commit index that a
 	// leader confirmed after this replica was created.
-	caughtUp bool
+	caughtUp  bool
+	isDamaged bool
 	// leader is nil unless role is StateLeader.
 	leader   *leadership
 	election electionTimer

@@ -161,7 +161,9 @@ func (g *Group) stepMessage(sender *member, m *wire.Message, steady bool) {
 }
 
 func (g *Group) sendMessage(link Link, m wire.Message) {
-	m.Shard, m.From = g.shard, g.id
+	if m.Shard, m.From = g.shard, g.id; g.isDamaged && reportsDamage(&m) {
+		m.RejectHint = damagedHint
+	}
 	g.scratch.outgoing = m
 	link.SendMessage(&g.scratch.outgoing)
 }

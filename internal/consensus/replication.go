@@ -27,6 +27,7 @@ type progress struct {
 	// awaitsCommit is set if the last tick announced the commit index.
 	awaitsCommit bool
 	throttled    bool
+	isDamaged    bool
 	// fitTicks counts the ticks for which the member could have led.
 	fitTicks, snapshotDelay int
 	// failedSnapshotCount counts the transfers since the last one that succeeded.
@@ -101,7 +102,9 @@ func (g *Group) sendAppend(to *member, allowsEmpty bool) bool {
 
 // handleFollowerResponse handles a response of the leader's term.
 func (g *Group) handleFollowerResponse(from *member, m *wire.Message) {
-	from.RecentActive = true
+	if from.RecentActive = true; reportsDamage(m) {
+		from.isDamaged = m.RejectHint == damagedHint
+	}
 	switch {
 	case m.Kind == kindHeartbeatResponse:
 		from.commitIndex, from.throttled, from.MsgAppFlowPaused = m.Commit, m.Reject, false

@@ -39,9 +39,9 @@ func (g *Group) TransferLeadership(nodeID uint32) error {
 // IsTransferring reports whether a leader must not propose, because it hands its leadership over.
 func (g *Group) IsTransferring() bool { return g.leader != nil && g.leader.transfer.nodeID != 0 }
 
-// canLead reports whether a follower is fit, and keeps up with the log.
+// canLead reports whether a follower is fit and intact, and keeps up with the log.
 func (g *Group) canLead(follower *member, recentIndex uint64) bool {
-	return follower.isFitVoter() && !follower.throttled && follower.Match > 0 && follower.Match+maxLagEntries >= recentIndex
+	return follower.isFitVoter() && !follower.throttled && !follower.isDamaged && follower.Match > 0 && follower.Match+maxLagEntries >= recentIndex
 }
 
 // advanceTransfer tells the target to campaign once every proposal is applied and the target has the log.
@@ -73,7 +73,7 @@ func (g *Group) tickTransfer() (busy bool) {
 		t.cooldownTicks = max(t.cooldownTicks-1, 0)
 		return true
 	}
-	if g.host.IsUnfit() || g.IsExcluded() || t.throttledTicks >= throttledTicks {
+	if g.host.IsUnfit() || g.IsExcluded() || g.isDamaged || t.throttledTicks >= throttledTicks {
 		t.nodeID = g.chooseSuccessor()
 		return true
 	}

@@ -47,6 +47,8 @@ type flushState struct {
 	frozenBytes uint64
 	// done is not nil while the request is being written, and is closed afterwards.
 	done chan struct{}
+	// isHeld is set while a repair reads its sources. No memtable is frozen meanwhile.
+	isHeld bool
 }
 
 // flusher decides when a worker's replicas flush, and which must stop taking entries.
@@ -124,7 +126,7 @@ func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 	var others []*hostedReplica
 	for index, hosted := range w.replicas {
 		state := &hosted.flush
-		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex ||
+		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex || state.isHeld && state.request == nil ||
 			(s.config.HoldFlush != nil && s.config.HoldFlush(hosted.GetShard())) {
 			continue
 		}

@@ -74,8 +74,8 @@ func (w *worker) LoadEntries(r *consensus.Group, low, high uint64) {
 			return
 		}
 		defer w.loadSlots.Release(1)
-		entries, err := s.log.ReadEntries(r.GetShard(), low, high, loadBytes)
-		if err != nil && !errors.Is(s.checkReadError(err), logstore.ErrTruncated) {
+		entries, err := s.readAppliedEntries(r.GetShard(), low, high)
+		if err != nil && !errors.Is(err, logstore.ErrTruncated) {
 			s.logger.Warn("cannot read entries; the follower gets a snapshot", "shard", r.GetShard(), "index", low, "error", err)
 		}
 		w.post(func() {

@@ -156,9 +156,9 @@ func (s *store) sendLogTail(ctx context.Context, request *nodev1.ReplicaRequest,
 			return err
 		}
 		for nextIndex <= lastIndex {
-			entries, err := s.log.ReadEntries(request.ShardId, nextIndex, lastIndex+1, loadBytes)
+			entries, err := s.readAppliedEntries(request.ShardId, nextIndex, lastIndex+1)
 			if err != nil {
-				return s.checkReadError(err)
+				return err
 			}
 			if err := send(snapshot.EncodeEntries(entries)); err != nil {
 				return err

@@ -14,6 +14,7 @@ type metrics struct {
 	membershipChangeCount, erasedCount        atomic.Uint64
 	snapshotSentCount, snapshotInstalledCount atomic.Uint64
 	snapshotSentBytes, snapshotReceivedBytes  atomic.Uint64
+	repairedCount                             atomic.Uint64
 	refusals                                  refusalCounts
 
 	syncDuration, syncBatchSize prometheus.Histogram
@@ -49,6 +50,7 @@ func (m *metrics) collectCounters() map[string]uint64 {
 		overloadCounter:           m.refusals.sumOverloads(),
 		"membership_changes":      m.membershipChangeCount.Load(),
 		"replicas_erased":         m.erasedCount.Load(),
+		"replicas_repaired":       m.repairedCount.Load(),
 		"snapshots_sent":          m.snapshotSentCount.Load(),
 		"snapshots_installed":     m.snapshotInstalledCount.Load(),
 		"snapshot_sent_bytes":     m.snapshotSentBytes.Load(),

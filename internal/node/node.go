@@ -1,9 +1,9 @@
 // Package node runs the replicas of one process: workers, recovery, flushing,
 // snapshots, and the life cycle of the store.
 //
-// A node is empty until it joins a cluster, then active. Corruption or an old
-// disk makes it damaged: it leaves Raft at once, and becomes empty again only
-// after the removal of its replicas has committed.
+// A node is empty until it joins a cluster, then active. An old disk, or corruption
+// beyond single replicas, makes it damaged: it leaves Raft at once, and becomes empty
+// again only after the removal of its replicas has committed.
 package node
 
 import (

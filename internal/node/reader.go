@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"runtime"
 	"slices"
@@ -25,6 +26,8 @@ const (
 type readItem struct {
 	replica *shard.Shard
 	task    *shard.Task
+	// err is the damage that only this task's lookups have met.
+	err error
 }
 
 // readJob is a batch of point lookups, or one scan with its view.
@@ -42,12 +45,12 @@ func (j *readJob) closeView() {
 }
 
 func (w *worker) FetchRecords(r *shard.Shard, task *shard.Task) {
-	w.fetches = append(w.fetches, readItem{r, task})
+	w.fetches = append(w.fetches, readItem{replica: r, task: task})
 }
 
 func (w *worker) ScanRecords(r *shard.Shard, task *shard.Task) {
 	lower, upper := task.GetScanBounds()
-	job := readJob{worker: w, items: []readItem{{r, task}}}
+	job := readJob{worker: w, items: []readItem{{replica: r, task: task}}}
 	if job.view, job.err = w.store.engine.NewView(lower, upper, r.GetState().GetMemtables()...); job.err != nil {
 		w.finishReadJob(job)
 		return
@@ -72,7 +75,7 @@ func (w *worker) finishReadJob(job readJob) {
 
 func (w *worker) resumeTasks(job readJob) {
 	for _, item := range job.items {
-		item.replica.ResumeTask(item.task, job.err)
+		item.replica.ResumeTask(item.task, cmp.Or(item.err, job.err))
 		w.markShardDirty(item.task.Shard)
 	}
 }
@@ -132,11 +135,15 @@ func (s *store) fetchRecords(items []readItem, keyBuffer []byte) error {
 		return err
 	}
 	now := s.transport.GetElapsedMilli()
-	for _, item := range items {
+	for index, item := range items {
 		if item.task.IsAbandoned(now) {
 			continue
 		}
-		if err = item.task.FetchRecords(reader, keyBuffer); err != nil {
+		if err = item.task.FetchRecords(reader, keyBuffer); errors.Is(err, engine.ErrDamaged) {
+			// The reader keeps the error, so the other tasks get a new one.
+			items[index].err, _ = err, reader.Close()
+			return s.fetchRecords(items[index+1:], keyBuffer)
+		} else if err != nil {
 			break
 		}
 	}

@@ -24,12 +24,17 @@ func (s *store) recoverReplicas() error {
 	logs, flushedIndexes := s.log.GetShards(), map[uint32]uint64{}
 	for shard := range s.shardCount + 1 {
 		applied, err := s.engine.LoadState(keyspace.GetSpan(shard, s.shardCount))
-		if err != nil {
-			return fmt.Errorf("load the state of shard %d: %w", shard, err)
-		}
 		stored, hasLog := logs[shard]
 		w := s.getWorker(shard)
 		switch {
+		case errors.Is(err, engine.ErrDamaged) && hasLog:
+			w.addUnloadedReplica(shard, s.log.AssumeFlushed(shard), err)
+			continue
+		case errors.Is(err, engine.ErrDamaged):
+			// The state may be a tombstone, without which an erased replica could return.
+			return fmt.Errorf("shard %d has no log: %w: %w", shard, err, disk.ErrCorrupt)
+		case err != nil:
+			return fmt.Errorf("load the state of shard %d: %w", shard, err)
 		case stored.ReplicaID > applied.GetReplicaId():
 			return fmt.Errorf("shard %d: the log has replica %d, but the tables have replica %d: %w",
 				shard, stored.ReplicaID, applied.GetReplicaId(), disk.ErrCorrupt)
@@ -41,22 +46,14 @@ func (s *store) recoverReplicas() error {
 				w.batch.Remove(shard)
 			}
 			continue
-		case stored.ReplicaID < applied.ReplicaId:
-			stored = w.resetLog(shard, applied, logstore.HardState{})
-		case stored.TruncatedIndex > applied.Index:
-			return fmt.Errorf("shard %d: the log starts after index %d, but the tables end at index %d: %w",
-				shard, stored.TruncatedIndex, applied.Index, disk.ErrCorrupt)
-		case !containsEntry(stored, applied.Index, applied.Term):
-			stored = w.resetLog(shard, applied, stored.HardState)
-		default:
-			flushedIndexes[shard] = applied.Index
-			s.log.SetFlushedIndex(shard, applied.Index)
 		}
-		hosted, err := w.addReplica(shard, applied, stored)
+		hosted, keepsLog, err := w.loadReplica(shard, applied, stored)
 		if err != nil {
 			return err
 		}
-		hosted.recoveredIndex = applied.Index
+		if hosted.recoveredIndex = applied.Index; keepsLog {
+			flushedIndexes[shard] = applied.Index
+		}
 	}
 
 	err := s.log.Replay(flushedIndexes, func(shard uint32, index, term uint64, entryType raftpb.EntryType, data []byte) error {
@@ -64,8 +61,14 @@ func (s *store) recoverReplicas() error {
 		hosted.replayedCount++
 		return hosted.RecoverEntry(index, term, entryType, data)
 	})
-	if err != nil {
+	damagedShards, isConfined := errors.AsType[logstore.DamagedShardsError](err)
+	if err != nil && !isConfined {
 		return fmt.Errorf("replay log: %w", err)
+	}
+	for shard, cause := range damagedShards {
+		w := s.getWorker(shard)
+		w.removeReplica(w.shards[shard])
+		w.addUnloadedReplica(shard, flushedIndexes[shard], cause)
 	}
 	for _, w := range s.workers {
 		for _, hosted := range w.replicas {
@@ -76,6 +79,24 @@ func (s *store) recoverReplicas() error {
 		}
 	}
 	return nil
+}
+
+// loadReplica adds the replica that has the engine's state. If it keeps its log, the caller replays the later entries.
+func (w *worker) loadReplica(shard uint32, applied *nodev1.AppliedState, stored logstore.ShardLog) (_ *hostedReplica, keepsLog bool, _ error) {
+	switch {
+	case stored.ReplicaID < applied.ReplicaId:
+		stored = w.resetLog(shard, applied, logstore.HardState{})
+	case stored.TruncatedIndex > applied.Index:
+		return nil, false, fmt.Errorf("shard %d: the log starts after index %d, but the tables end at index %d: %w",
+			shard, stored.TruncatedIndex, applied.Index, disk.ErrCorrupt)
+	case !containsEntry(stored, applied.Index, applied.Term):
+		stored = w.resetLog(shard, applied, stored.HardState)
+	default:
+		keepsLog = true
+		w.store.log.SetFlushedIndex(shard, applied.Index)
+	}
+	hosted, err := w.addReplica(shard, applied, stored)
+	return hosted, keepsLog, err
 }
 
 func containsEntry(stored logstore.ShardLog, index, term uint64) bool {

@@ -61,6 +61,7 @@ func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide
 
 func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) error {
 	var hardState logstore.HardState
+	delete(w.unloaded, shard)
 	if previous := w.shards[shard]; previous != nil {
 		if previous.GetID() == next.ReplicaId {
 			hardState = previous.GetHardState()
@@ -118,11 +119,10 @@ func (s *store) eraseReplica(shard uint32, proof *nodev1.Membership) error {
 	installer := s.engine.NewInstaller(keyspace.GetSpan(shard, s.shardCount))
 	defer installer.Abort()
 	return s.replaceReplica(shard, installer, func(w *worker) (*nodev1.AppliedState, error) {
-		hosted := w.shards[shard]
-		if hosted == nil {
+		if w.shards[shard] == nil && w.unloaded[shard] == nil {
 			return nil, nil
 		}
-		replicaID := hosted.GetID()
+		replicaID := w.getHighestReplicaID(shard)
 		isMember := func(m *nodev1.Member) bool { return m.ReplicaId == replicaID && !m.IsPlaceholder() }
 		if replicaID >= proof.GetNextReplicaId() || slices.ContainsFunc(proof.Members, isMember) {
 			return nil, fmt.Errorf("%w: membership version %d does not show the removal of replica %d of shard %d",

@@ -36,6 +36,7 @@ func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log lo
 	}
 	hosted := &hostedReplica{Shard: created, span: keyspace.GetSpan(shardID, s.shardCount)}
 	s.applyPlacement(hosted)
+	w.applyDamage(hosted)
 	hosted.flush.flushedIndex = applied.Index
 	if hosted.evidence.isMarked = s.config.Marker.IsCurrent(shardID); hosted.evidence.isMarked {
 		created.AssumeCurrent()

@@ -12,6 +12,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -22,7 +23,8 @@ type service struct {
 	node *Node
 }
 
-// convertError returns FailedPrecondition for a refusal, Aborted for an outdated step of a recovery, and Unavailable for what a retry may fix.
+// convertError returns FailedPrecondition for a refusal, Aborted for an outdated step of a recovery,
+// DataLoss for a damaged replica, and Unavailable for what a retry may fix.
 func convertError(err error) error {
 	switch {
 	case err == nil:
@@ -31,6 +33,8 @@ func convertError(err error) error {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, errConditionFailed):
 		return status.Error(codes.Aborted, err.Error())
+	case errors.Is(err, engine.ErrDamaged):
+		return status.Error(codes.DataLoss, err.Error())
 	default:
 		return status.Error(codes.Unavailable, err.Error())
 	}

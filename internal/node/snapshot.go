@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,10 @@ type snapshotLimits struct {
 	sendRate, receiveRate, checksumRate    *rate.Limiter
 	// replacing holds the IDs of the shards whose state is being replaced.
 	replacing *sync.Map
-	sources   *sourceCounts
-	recovery  *recoveryGuard
+	// repairSources holds the IDs of the shards that a peer's repair is reading.
+	repairSources *sync.Map
+	sources       *sourceCounts
+	recovery      *recoveryGuard
 }
 
 func newSnapshotLimits(transferRate, checksumRate int64) snapshotLimits {
@@ -45,7 +48,7 @@ func newSnapshotLimits(transferRate, checksumRate int64) snapshotLimits {
 		sendSlots: semaphore.NewWeighted(maxSnapshotCount), receiveSlots: semaphore.NewWeighted(maxSnapshotCount),
 		sendRate: snapshot.NewLimiter(transferRate), receiveRate: snapshot.NewLimiter(transferRate),
 		checksumSlots: semaphore.NewWeighted(maxSnapshotCount), checksumRate: snapshot.NewLimiter(checksumRate),
-		replacing: &sync.Map{}, sources: &sourceCounts{counts: map[uint32]int{}}, recovery: newRecoveryGuard(),
+		replacing: &sync.Map{}, repairSources: &sync.Map{}, sources: &sourceCounts{counts: map[uint32]int{}}, recovery: newRecoveryGuard(),
 	}
 }
 
@@ -57,8 +60,11 @@ type capture struct {
 
 // captureReplica includes the memtables, so it needs no flush.
 func (w *worker) captureReplica(hosted *hostedReplica) (capture, error) {
-	span := hosted.span
-	view, err := w.store.engine.NewView(span.Start, span.End, hosted.GetState().GetMemtables()...)
+	return w.captureFromKey(hosted, hosted.span.Start)
+}
+
+func (w *worker) captureFromKey(hosted *hostedReplica, firstKey []byte) (capture, error) {
+	view, err := w.store.engine.NewView(firstKey, hosted.span.End, hosted.GetState().GetMemtables()...)
 	return capture{state: hosted.ExportState(), view: view}, err
 }
 
@@ -124,7 +130,8 @@ func (s *store) writeSnapshot(ctx context.Context, shard uint32, captureState ca
 
 // checkSource refuses a request for another replica. After recover, a newer one may have another history.
 func (s *store) checkSource(request *nodev1.ReplicaRequest, hosted *hostedReplica) error {
-	if request.ClusterId != s.identity.ClusterId || request.ReplicaId != hosted.GetID() {
+	selectsAny := request.Repair != nil && request.ReplicaId == 0
+	if request.ClusterId != s.identity.ClusterId || request.ReplicaId != hosted.GetID() && !selectsAny {
 		return fmt.Errorf("%w: shard %d has replica %d of cluster %016x here, expected replica %d of cluster %016x",
 			consensus.ErrRefused, request.ShardId, hosted.GetID(), s.identity.ClusterId, request.ReplicaId, request.ClusterId)
 	}
@@ -133,6 +140,16 @@ func (s *store) checkSource(request *nodev1.ReplicaRequest, hosted *hostedReplic
 
 // sendReplica streams a snapshot to a node that pulls it. A follower learns of a commit after its leader, so it may have to wait.
 func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, request *nodev1.ReplicaRequest, send snapshot.SendFunc) error {
+	if err := s.checkIntact(request.ShardId); err != nil && !request.Repair.GetAllowsDamage() {
+		return err
+	}
+	if request.Repair != nil {
+		// A replica that is being repaired may throttle. With one per intact source, those are a minority.
+		if _, isSource := s.snapshots.repairSources.LoadOrStore(request.ShardId, true); isSource {
+			return fmt.Errorf("%w: the replica of shard %d is the source of another repair", consensus.ErrRefused, request.ShardId)
+		}
+		defer s.snapshots.repairSources.Delete(request.ShardId)
+	}
 	for deadline := time.Now().Add(transport.ResponseTimeout); ; time.Sleep(consensus.TickInterval / 8) {
 		appliedIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
 		if err != nil {
@@ -148,6 +165,9 @@ func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, 
 	return s.writeSnapshot(ctx, request.ShardId, func(w *worker, hosted *hostedReplica) (capture, error) {
 		if err := s.checkSource(request, hosted); err != nil {
 			return capture{}, err
+		}
+		if lastKey := request.Repair.GetLastKey(); bytes.Compare(lastKey, hosted.span.Start) >= 0 {
+			return w.captureFromKey(hosted, append(lastKey, 0))
 		}
 		return w.captureReplica(hosted)
 	}, limitSendTime(send, transferTimeout, abort))

@@ -91,9 +91,10 @@ func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus)
 				described.MemtableBytes, described.UnflushedBytes = uint64(hosted.flush.usage.memtable), uint64(hosted.flush.usage.log)
 				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
 				described.TimeAheadMs, described.LacksSpace = hosted.GetTimeAhead(), hosted.LacksSpace()
+				described.Damage = s.engine.GetDamage()[hosted.GetShard()]
 				replicas = append(replicas, described)
 			}
-			return replicas, nil
+			return append(replicas, w.describeUnloadedReplicas()...), nil
 		})
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
@@ -42,6 +43,7 @@ type store struct {
 	snapshots       snapshotLimits
 	checksums       checksumRegistry
 	scanJobs        chan readJob
+	repairWakeup    chan struct{}
 	topologyQueries topologyQueries
 	monitor         *monitor
 	space           spaceMonitor
@@ -93,7 +95,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		shardCount: uint32(len(n.LoadTopology().Shards) - 1), snapshots: newSnapshotLimits(n.config.SnapshotRate, cmp.Or(n.config.ChecksumRate, defaultChecksumRate)),
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
 		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
-		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor),
+		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor), repairWakeup: make(chan struct{}, 1),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.monitor = newMonitor(s)
@@ -116,6 +118,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(s.confirmAddress)
 	s.startJob(s.monitor.run)
 	s.startJob(s.monitorSpace)
+	s.startJob(s.runRepairs)
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}
@@ -148,6 +151,10 @@ func (s *store) openFiles() (err error) {
 	s.config.Marker.StartBoot(s.log)
 	engineOptions := s.config.buildEngineOptions(s.node.directory)
 	engineOptions.Congestion, engineOptions.OnFailure, engineOptions.OnCorruption = &s.congestion, s.fail, s.reportDamage
+	engineOptions.OnDamageChange = s.handleDamageChange
+	for shard := range s.shardCount + 1 {
+		engineOptions.Spans = append(engineOptions.Spans, keyspace.GetSpan(shard, s.shardCount))
+	}
 	if s.engine, err = engine.Open(engineOptions); err != nil {
 		return fmt.Errorf("open tables: %w", err)
 	}
@@ -229,7 +236,7 @@ func (s *store) reportDamage(err error) {
 	s.fail(err)
 }
 
-// checkReadError stops the store if err shows damage, and returns err.
+// checkReadError stops the store if err shows damage that is not confined to one replica, and returns err.
 func (s *store) checkReadError(err error) error {
 	if errors.Is(err, disk.ErrCorrupt) {
 		s.fail(err)

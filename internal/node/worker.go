@@ -89,6 +89,7 @@ type worker struct {
 	expectedShards []uint32
 	// tombstones holds, by shard, the highest replica ID that was erased.
 	tombstones map[uint32]uint64
+	unloaded   map[uint32]*unloadedReplica
 	// links is indexed by node ID, and unsent lists those with queued messages.
 	links, unsent []*link
 
@@ -121,6 +122,7 @@ func newWorker(s *store, index int) *worker {
 	w := &worker{
 		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), loop: eventloop.New(), loadSlots: semaphore.NewWeighted(maxLoadCount),
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
+		unloaded: map[uint32]*unloadedReplica{},
 	}
 	w.flusher.initialize(s.config)
 	w.streams = consensus.NewStreamSet(w)

@@ -118,6 +118,10 @@ func (e *exchange) finishExchange(response *onelogv1.Response) {
 	// A probe has no results, so it needs no permission.
 	if e.isProbe {
 		response.Results = nil
+		// Only a leader reads the probe's key, which may be damaged.
+		if response.Error.GetReason() == request.ReasonReadFailed {
+			response.Outcome, response.Error = request.Applied, nil
+		}
 	}
 	if e.startTime != 0 {
 		queue.server.metrics.stream.duration.Observe((queue.server.getUptime() - e.startTime).Seconds())

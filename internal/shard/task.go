@@ -111,7 +111,7 @@ func (s *Shard) startTask(task *Task) {
 	switch {
 	case task.IsAbandoned(s.host.GetElapsedMilli()):
 		s.dropTask(task)
-	case !s.IsActive():
+	case !s.IsActive(), s.IsDamaged() && s.leader == nil:
 		s.redirectTask(task, 0)
 	case consistency == onelogv1.Consistency_CONSISTENCY_STALE && s.IsServing() && s.checkFreshness():
 		s.runLocalRead(task)

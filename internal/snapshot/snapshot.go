@@ -124,6 +124,10 @@ func writeChunks(ctx context.Context, version uint32, state *nodev1.AppliedState
 		}
 		return err == nil
 	})
+	if err == nil && errors.Is(walkErr, engine.ErrDamaged) {
+		// A repair continues after these records, from another source.
+		err = sendChunk(&nodev1.SnapshotChunk{Records: records})
+	}
 	if err = errors.Join(err, walkErr); err != nil {
 		return nil, err
 	}

@@ -46,7 +46,8 @@ const envelopeSize = 8
 
 // Message is a message between two replicas of a shard. The fields are those
 // of raftpb.Message, except that a heartbeat response carries the follower's
-// Commit, and Reject if the follower is throttled.
+// Commit, and Reject if the follower is throttled. In that response and in an
+// acknowledgement, a RejectHint of 1 says that the follower is damaged.
 type Message struct {
 	Kind                                               MessageKind
 	Reject                                             bool

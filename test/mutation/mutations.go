@@ -59,6 +59,21 @@ var mutations = append([]mutation{
 		tests:        []testName{nameSimulationTest("TestSnapshot_ReplacesCachedRecords")},
 	},
 	{
+		name:         "flush_during_repair",
+		replacements: []replacement{{"internal/node/repair.go", "hosted.flush.isHeld = true", "hosted.flush.isHeld = false"}},
+		tests:        []testName{nameSimulationTest("TestRepair_KeepsTheWritesDuringItsTransferThroughAPowerLoss")},
+	},
+	{
+		name:         "repair_resets_log",
+		replacements: []replacement{{"internal/node/repair.go", "w.store.log.GetShards()[t.shard])", "w.resetLog(t.shard, state, w.store.log.GetShards()[t.shard].HardState))\nt.entries = nil"}},
+		tests:        []testName{nameSimulationTest("TestUnreadableState_OfFourReplicasIsRepairedWithoutALeader")},
+	},
+	{
+		name:         "lost_key_is_absent",
+		replacements: []replacement{{"internal/storage/engine/read.go", "lost == nil || !lost.containsKey(key)", "true"}},
+		tests:        []testName{{"internal/storage/engine", "TestSalvage_KeepsFlushesGoingAndRefusesOnlyTheLostKeys"}},
+	},
+	{
 		name:         "log_tail_without_effects",
 		replacements: []replacement{{"internal/node/logtail.go", "Table: state.FreezeMemtable(), ", ""}},
 		tests:        []testName{nameSimulationTest("TestSnapshot_ThatOutlastsTheRetentionCatchesUpUnderLoad")},

@@ -25,13 +25,14 @@ const (
 	moving
 	pinning
 	underReplicated
+	damaged
 	throttled
 	leaderless
 	healthCount
 )
 
 func (h health) String() string {
-	return [healthCount]string{"healthy", "moving", "pinning", "under-replicated", "throttled", "leaderless"}[h]
+	return [healthCount]string{"healthy", "moving", "pinning", "under-replicated", "damaged", "throttled", "leaderless"}[h]
 }
 
 // rates are successful requests per second.
@@ -162,9 +163,13 @@ func computeIncrease(earlier, later uint64) uint64 {
 
 func (v *view) classifyShards() {
 	status := v.Status
+	var damagedShards []uint32
+	for _, replica := range status.DamagedReplicas {
+		damagedShards = append(damagedShards, replica.ShardID)
+	}
 	for state, shardIDs := range [healthCount][]uint32{
 		moving: status.MovingShards, pinning: status.PinningShards, underReplicated: status.UnderReplicatedShards,
-		throttled: status.ThrottledShards, leaderless: status.LeaderlessShards,
+		damaged: damagedShards, throttled: status.ThrottledShards, leaderless: status.LeaderlessShards,
 	} {
 		v.HealthGroups[state].Health = health(state)
 		for _, id := range shardIDs {

@@ -18,9 +18,11 @@ type EmptyShard struct {
 	State *nodev1.AppliedState
 }
 
-// CreateShards stores the shards of a new engine atomically and durably. Their
-// states have one index and share one table, so the number of syncs does not
-// depend on the number of shards.
+// maxCreatedTableCount bounds the syncs of CreateShards. More shards than that share
+// tables until their first compaction, and damage to such a table is not confined.
+const maxCreatedTableCount = 256
+
+// CreateShards stores the shards of a new engine atomically and durably. Their states have one index.
 func (e *Engine) CreateShards(ctx context.Context, shards []EmptyShard) error {
 	if len(shards) == 0 {
 		return nil
@@ -32,16 +34,17 @@ func (e *Engine) CreateShards(ctx context.Context, shards []EmptyShard) error {
 	writer := tableWriter{engine: e}
 	defer writer.removeTables()
 	compareKeys := func(a, b EmptyShard) int { return bytes.Compare(a.Span.StateKey, b.Span.StateKey) }
-	for _, created := range slices.SortedFunc(slices.Values(shards), compareKeys) {
-		if err := writer.addState(created.Span, created.State, newExpiryHistogram()); err != nil {
+	shardsPerTable := (len(shards) + maxCreatedTableCount - 1) / maxCreatedTableCount
+	for index, created := range slices.SortedFunc(slices.Values(shards), compareKeys) {
+		err := writer.addState(created.Span, storedState{applied: created.State, histogram: newExpiryHistogram()})
+		if count := index + 1; err == nil && (count%shardsPerTable == 0 || count == len(shards)) {
+			err = writer.finishTable()
+		}
+		if err != nil {
 			return fmt.Errorf("create shard %d: %w", created.Span.Shard, err)
 		}
 	}
-	err := writer.finishTable()
-	if err == nil {
-		err = e.ingestTables(ctx, writer.paths, pebble.KeyRange{})
-	}
-	if err != nil {
+	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{}); err != nil {
 		return fmt.Errorf("create %d shards: %w", len(shards), err)
 	}
 	writer.paths = nil

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
@@ -34,6 +35,8 @@ type Options struct {
 	Directory string
 	// Create creates a missing engine. Otherwise that is disk.ErrCorrupt.
 	Create bool
+	// Spans are registered before any compaction, so that no table has keys of two of them.
+	Spans []keyspace.Span
 	// CacheSize bounds the block cache and the key filters together.
 	CacheSize int64
 	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
@@ -46,7 +49,9 @@ type Options struct {
 	// Congestion, if not nil, pauses compactions and rewrites.
 	Congestion *disk.Congestion
 	Logger     *slog.Logger
-	// OnCorruption is called at most once, on the first damaged table. It must not block.
+	// OnDamageChange follows each change of GetDamage. It must not block.
+	OnDamageChange func()
+	// OnCorruption is called at most once, on damage that is not confined to one shard. It must not block.
 	OnCorruption func(error)
 	// OnFailure is called at most once, on a fatal I/O error. The engine then
 	// changes nothing on disk. It must not block.
@@ -86,6 +91,7 @@ type Engine struct {
 	iterators  map[*pebble.Iterator]struct{}
 	// previousTables is the state before the ingestion in progress, if any.
 	previousTables *pebble.Iterator
+	damage         damageState
 	stats          Stats
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
@@ -106,7 +112,9 @@ func Open(options Options) (*Engine, error) {
 		}
 	})
 	e.refreshStats()
+	e.refreshDamage()
 	e.calls.Go(e.runMaintenance)
+	e.calls.Go(e.runDamageTracker)
 	e.calls.Go(e.runFilterBuilder)
 	return e, nil
 }
@@ -124,9 +132,15 @@ func newEngine(options Options) *Engine {
 		filterRequests: make(chan *shard),
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
+		damage: damageState{
+			tables: map[string]*shard{}, lostRanges: map[uint32][]keyRange{}, wakeup: make(chan struct{}, 1), lock: make(chan struct{}, 1),
+		},
 	}
 	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/64+1))
 	e.shards.Store(&[]*shard{})
+	for _, span := range options.Spans {
+		e.registerShard(span)
+	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance}
 	e.pebbleOptions = e.makePebbleOptions()
@@ -141,7 +155,7 @@ func (e *Engine) openDatabase() error {
 	if isNew {
 		err = disk.MakeDirectory(fs, directory)
 	} else if err == nil {
-		err = recoverManifest(fs, directory)
+		err = cmp.Or(e.loadDamage(), recoverManifest(fs, directory))
 	}
 	if err != nil {
 		return markCorruption(err)

@@ -41,8 +41,14 @@ func markCorruption(err error) error {
 	return err
 }
 
-// checkError classifies an error of Pebble, and stops the engine on corruption.
+// checkError classifies an error of Pebble, and stops the engine on corruption that is not confined to one shard.
 func (e *Engine) checkError(err error) error {
+	if err == nil || errors.Is(err, ErrDamaged) {
+		return err
+	}
+	if info := pebble.ExtractDataCorruptionInfo(err); e.recordDamagedTable(info) != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, info.Details)
+	}
 	if err = markCorruption(err); errors.Is(err, disk.ErrCorrupt) {
 		e.corruptionOnce.Do(func() {
 			e.cancel(err)

@@ -85,7 +85,9 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, 
 		return false, 0, err
 	}
 	defer shard.unlock()
-	if shard.histogram == nil {
+	// A rewrite would fail at a damaged table.
+	if shard.histogram == nil || e.hasDamagedTable(shard) {
+		shard.rewrite = nil
 		return false, 0, nil
 	}
 	if shard.rewrite == nil {
@@ -110,10 +112,11 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, 
 
 func (e *Engine) rewriteChunk(shard *shard) error {
 	span, progress := shard.span, shard.rewrite
-	state, _, err := e.readState(span)
+	stored, err := e.readState(span)
 	if err != nil {
 		return err
 	}
+	state := stored.applied
 	shardTime := shardtime.FromState(state)
 	histogram := shard.histogram.cloneAt(shardTime.GetRetention())
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
@@ -129,7 +132,8 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 		histogram.expiredBytes -= progress.expiredBytes
 	}
 	if isFirst || isLast {
-		err = writer.addStateTable(span, state, histogram)
+		stored.histogram = histogram
+		err = writer.addStateTable(span, stored)
 	} else {
 		err = writer.finishTable()
 	}
@@ -151,14 +155,14 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 }
 
 // copyLiveRecords copies the live records of one chunk that starts at progress.nextKey,
-// and returns the chunk's exclusive end.
+// and returns the chunk's exclusive end. After a failed read, that is the lowest key that it has not passed.
 func (e *Engine) copyLiveRecords(writer *tableWriter, progress *rewriteProgress, upper []byte, shardTime *shardtime.Time) ([]byte, error) {
 	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: progress.nextKey, UpperBound: upper})
 	if err != nil {
 		return nil, err
 	}
 	defer iterator.Close()
-	readBytes, liveBytes := 0, 0
+	readBytes, liveBytes, unreadKey := 0, 0, bytes.Clone(progress.nextKey)
 	defer func() { progress.liveShare = float64(liveBytes) / float64(max(readBytes, 1)) }()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		key := iterator.Key()
@@ -167,9 +171,9 @@ func (e *Engine) copyLiveRecords(writer *tableWriter, progress *rewriteProgress,
 		}
 		value, err := iterator.ValueAndErr()
 		if err != nil {
-			return nil, err
+			return unreadKey, err
 		}
-		readBytes += len(key) + len(value)
+		readBytes, unreadKey = readBytes+len(key)+len(value), append(append(unreadKey[:0], key...), 0)
 		if _, isLive := getExpiry(key, value, shardTime); isLive && !isStateKey(key) {
 			liveBytes += len(key) + len(value)
 			if err := writer.addEntry(key, value); err != nil {
@@ -177,5 +181,8 @@ func (e *Engine) copyLiveRecords(writer *tableWriter, progress *rewriteProgress,
 			}
 		}
 	}
-	return upper, iterator.Error()
+	if err := iterator.Error(); err != nil {
+		return unreadKey, err
+	}
+	return upper, nil
 }

@@ -85,12 +85,17 @@ func readDamagedDisk(t *testing.T, device *simdisk.Disk, models []shardModel, is
 	if err != nil {
 		synctest.Wait()
 		corruptionCount, failureCount := log.getCounts()
-		require.Equal(t, [2]int{1, 0}, [2]int{corruptionCount, failureCount}, "error %v", err)
+		require.Equal(t, [2]int{0, 0}, [2]int{corruptionCount, failureCount}, "error %v", err)
+		// A compaction reads no filter block, so it can replace the damaged table.
+		if len(engine.GetDamage()) == 0 {
+			require.NoError(t, lookUpModel(t, engine, models, isLikely))
+			requireModel(t, engine, testSpans[0], models[len(models)-1])
+		}
 	}
 	return model, err
 }
 
-func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
+func TestEngine_ReturnsAnErrorAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		original, models := createFlushedDisk(t)
@@ -99,12 +104,15 @@ func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 			detectedCount := 0
 			for offset := int64(0); offset < file.Size; offset += 1 + random.Int64N(1+file.Size/200) {
 				bitOffset, isLikely := offset*8+random.Int64N(8), random.IntN(2) == 0
-				// After a failed lookup every call fails, so the scan also gets a copy of its own.
+				// A failed lookup ends the reads, so the scan also gets a copy of its own.
 				for _, isScanOnly := range []bool{false, true} {
 					device := original.Clone()
 					require.NoError(t, device.FlipBit(file.Path, bitOffset))
 					model, err := readDamagedDisk(t, device, models, isLikely, isScanOnly)
 					switch {
+					case err != nil && isTable(file.Path):
+						require.ErrorIs(t, err, ErrDamaged, "%s offset %d", file.Path, offset)
+						detectedCount++
 					case err != nil:
 						require.ErrorIs(t, err, disk.ErrCorrupt, "%s offset %d", file.Path, offset)
 						detectedCount++
@@ -121,7 +129,7 @@ func TestEngine_ReturnsErrCorruptAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 	})
 }
 
-func TestWalk_ReturnsErrCorruptWhenBlockIsDamaged(t *testing.T) {
+func TestWalk_ReturnsErrDamagedWhenBlockIsDamaged(t *testing.T) {
 	device, _ := createFlushedDisk(t)
 	files := device.ListFiles()
 	require.NoError(t, device.FlipBit(files[slices.IndexFunc(files, func(file simdisk.FileSize) bool { return isTable(file.Path) })].Path, 8*800))
@@ -134,7 +142,7 @@ func TestWalk_ReturnsErrCorruptWhenBlockIsDamaged(t *testing.T) {
 	view, err := engine.NewView(testSpans[0].Start, testSpans[0].End, makeTable(makeRecords(testSpans[0], 99, 1, 0)))
 	require.NoError(t, err)
 	records, err := collectRecords(view, 0)
-	require.ErrorIs(t, err, disk.ErrCorrupt)
+	require.ErrorIs(t, err, ErrDamaged)
 	require.NotContains(t, records, string(makeKey(testSpans[0], 99)))
 }
 

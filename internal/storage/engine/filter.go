@@ -131,6 +131,11 @@ func (e *Engine) buildFilter(shard *shard) error {
 	if err := e.acquireLock(e.ctx, shard.lock); err != nil {
 		return err
 	}
+	// The scan would fail at a damaged table, and the filter would report the keys of a lost range as absent.
+	if e.hasDamagedTable(shard) || e.getLostRanges(shard.span.Shard) != nil {
+		shard.unlock()
+		return nil
+	}
 	pinned, err := e.pinTables(&pebble.IterOptions{LowerBound: shard.span.Start, UpperBound: shard.span.End})
 	if err != nil {
 		shard.unlock()

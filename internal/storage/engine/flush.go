@@ -64,9 +64,11 @@ func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error
 		}
 		defer shard.unlock()
 		if shard.histogram == nil {
-			if _, shard.histogram, err = e.readState(request.Span); err != nil {
+			stored, err := e.readState(request.Span)
+			if err != nil {
 				return err
 			}
+			shard.histogram = stored.histogram
 		}
 		shardTime := shardtime.FromState(request.State)
 		if len(shardTime.Rewinds) > 0 {
@@ -85,6 +87,7 @@ func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error
 	}
 	writer.paths = nil
 	for i, shard := range shards {
+		e.removeUnreadableKeys(shard, requests[i].Table)
 		e.setExpiryState(shard, histograms[i], requests[i].State)
 	}
 	e.updateStats(func(stats *Stats) {
@@ -120,7 +123,8 @@ func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushR
 	}
 	histogram.expiredBytes += e.estimateHiddenBytes(&tombstones, &shardTime)
 	usesOperands := shard.chooseOperands(discardableCount)
-	if err := writer.addState(request.Span, request.State, histogram); err != nil {
+	stored := storedState{applied: request.State, histogram: histogram, lostRanges: e.getLostRanges(request.Span.Shard)}
+	if err := writer.addState(request.Span, stored); err != nil {
 		return err
 	}
 	for ; cursor.GetCount() > 0; cursor.Advance() {

@@ -54,7 +54,7 @@ func makeOptions(device *simdisk.Disk, log *callbackLog) Options {
 	}
 	return Options{
 		FS: device.Mount(), Directory: testDirectory, Create: true, CacheSize: 1 << 20, MemtableBudget: 256,
-		Tuning: getTestTuning(), OnCorruption: record(&log.corruptions), OnFailure: record(&log.failures),
+		Spans: testSpans, Tuning: getTestTuning(), OnCorruption: record(&log.corruptions), OnFailure: record(&log.failures),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -72,7 +73,7 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	for level, tables := range levels {
 		for _, table := range tables {
 			entry := TableReport{
-				File:      table.BackingSSTNum.String() + ".sst",
+				File:      getFileName(table),
 				Level:     level,
 				SizeBytes: table.Size,
 				FirstSlot: binary.BigEndian.Uint16(table.Smallest.UserKey),
@@ -92,19 +93,30 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	return report, nil
 }
 
-// verifyTable checks every block of a table file and returns its log index property.
-func (e *Engine) verifyTable(name string) (uint64, error) {
+func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+
+// openTable returns a reader of a table file that bypasses the database and its cache.
+func (e *Engine) openTable(name string) (*sstable.Reader, error) {
 	file, err := e.options.FS.Open(e.fs.PathJoin(e.options.Directory, name))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return 0, errors.Join(err, file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, e.pebbleOptions.MakeReaderOptions())
 	if err != nil {
-		return 0, errors.Join(err, readable.Close())
+		return nil, errors.Join(err, readable.Close())
+	}
+	return reader, nil
+}
+
+// verifyTable checks every block of a table file and returns its log index property.
+func (e *Engine) verifyTable(name string) (uint64, error) {
+	reader, err := e.openTable(name)
+	if err != nil {
+		return 0, err
 	}
 	defer reader.Close()
 	var logIndex uint64

@@ -47,6 +47,9 @@ func (i *Installer) Add(key, record []byte) error {
 	return i.err
 }
 
+// GetLastKey returns the key of the last record, or nil. It is valid until the next Add.
+func (i *Installer) GetLastKey() []byte { return i.lastKey }
+
 func (i *Installer) addRecord(key, value []byte) error {
 	if len(key) < keyspace.PrefixSize || bytes.Compare(key, i.span.Start) < 0 || bytes.Compare(key, i.span.End) >= 0 {
 		return fmt.Errorf("key %.16x is outside the span [%x, %x)", key, i.span.Start, i.span.End)
@@ -101,7 +104,7 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	i.retentions.addTo(histogram, 0)
 	histogram = histogram.cloneAt(shardTime.GetRetention())
 	writer.logIndex = state.Index
-	if err := writer.addStateTable(i.span, state, histogram); err != nil {
+	if err := writer.addStateTable(i.span, storedState{applied: state, histogram: histogram}); err != nil {
 		return err
 	}
 	shard, err := e.lockShard(ctx, i.span)
@@ -109,17 +112,28 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 		return err
 	}
 	defer shard.unlock()
+	if err := e.replaceSpan(ctx, shard, writer); err != nil {
+		return err
+	}
+	e.setExpiryState(shard, histogram, state)
+	e.setLostRanges(i.span.Shard, nil)
+	e.refreshDamage()
+	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
+	return nil
+}
+
+// replaceSpan replaces all tables of a locked shard with those of writer.
+func (e *Engine) replaceSpan(ctx context.Context, shard *shard, writer *tableWriter) error {
 	shard.filter.Store(nil)
 	shard.flushedHashes = nil
 	shard.flushedTime.Store(nil)
-	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{Start: i.span.StateKey, End: i.span.End}); err != nil {
+	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{Start: shard.span.StateKey, End: shard.span.End}); err != nil {
 		return err
 	}
 	writer.paths, shard.rewrite = nil, nil
+	e.removeUnreadableKeys(shard, nil)
 	shard.discardedBytes.Store(0)
 	shard.unmergedBytes.Store(0)
-	e.setExpiryState(shard, histogram, state)
-	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
@@ -28,6 +27,10 @@ type scheduler struct {
 	runningCount atomic.Int32
 	// failure is the latest error for which no retry delay has begun.
 	failure atomic.Pointer[error]
+	// blockingShard has the damaged table at which the latest compaction or rewrite has failed, or is nil.
+	blockingShard atomic.Pointer[shard]
+	// retryWakeup ends a retry delay.
+	retryWakeup chan struct{}
 	// isIdle is false from a wakeup until no work remains.
 	isIdle atomic.Bool
 
@@ -36,7 +39,9 @@ type scheduler struct {
 	expiryCandidates []*shard
 }
 
-func newScheduler() *scheduler { return &scheduler{wakeup: make(chan struct{}, 1)} }
+func newScheduler() *scheduler {
+	return &scheduler{wakeup: make(chan struct{}, 1), retryWakeup: make(chan struct{}, 1)}
+}
 
 func (s *scheduler) notify() {
 	s.isIdle.Store(false)
@@ -112,10 +117,9 @@ func (e *Engine) runMaintenance() {
 		if failure := s.failure.Swap(nil); failure != nil {
 			retryDelay = min(max(2*retryDelay, maintenanceRetryDelay), maxMaintenanceRetryDelay)
 			e.updateStats(func(stats *Stats) { stats.MaintenanceProblem = (*failure).Error() })
-			if clock.Sleep(e.ctx, retryDelay) != nil {
-				return
-			}
+			e.waitForRetry(retryDelay)
 			retryTime = time.Now()
+			continue
 		} else if retryDelay > 0 && time.Since(retryTime) > 4*maxMaintenanceRetryDelay {
 			// Under sustained load the work may never run out.
 			e.updateStats(clearFailure)
@@ -145,6 +149,32 @@ func (e *Engine) runMaintenance() {
 	}
 }
 
+// waitForRetry returns after delay, or once the damaged table that caused the failure is gone.
+// It salvages that table's shard before level 0 is so deep that flushes wait.
+func (e *Engine) waitForRetry(delay time.Duration) {
+	blockingShard := e.scheduler.blockingShard.Swap(nil)
+	for timeout := time.After(delay); ; {
+		e.mutex.Lock()
+		isDeep, statsChanged := e.stats.Level0Depth >= uint64(2*e.tuning.Level0Depth), e.statsChanged
+		e.mutex.Unlock()
+		if blockingShard != nil && isDeep {
+			err := e.checkError(e.salvageShard(blockingShard))
+			if blockingShard = nil; err == nil {
+				return
+			}
+			e.options.Logger.Warn("removing a damaged table failed and will be retried", "error", err)
+		}
+		select {
+		case <-statsChanged:
+			continue
+		case <-timeout:
+		case <-e.scheduler.retryWakeup:
+		case <-e.ctx.Done():
+		}
+		return
+	}
+}
+
 // continueRewrite processes one chunk of shard, or else of the next candidate,
 // and returns the shard to continue with.
 func (e *Engine) continueRewrite(shard *shard) *shard {
@@ -169,6 +199,7 @@ func (e *Engine) continueRewrite(shard *shard) *shard {
 }
 
 func (e *Engine) handleMaintenanceError(err error) {
+	e.scheduler.blockingShard.Store(e.recordDamagedTable(pebble.ExtractDataCorruptionInfo(err)))
 	err = e.checkError(err)
 	e.scheduler.failure.Store(&err)
 	// A failed compaction has discarded nothing.

@@ -19,6 +19,7 @@ type pinnedIterator struct {
 	engine     *Engine
 	iterator   *pebble.Iterator
 	generation uint64
+	lostRanges map[uint32][]keyRange
 }
 
 func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) {
@@ -38,7 +39,7 @@ func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) 
 		return pinnedIterator{}, err
 	}
 	e.iterators[iterator] = struct{}{}
-	return pinnedIterator{e, iterator, e.generation.Load()}, nil
+	return pinnedIterator{e, iterator, e.generation.Load(), e.damage.lostRanges}, nil
 }
 
 func (p *pinnedIterator) beginCall() error {
@@ -87,15 +88,28 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	if !r.engine.checkFilter(shard, key, r.generation) {
 		return nil, nil
 	}
+	if err := shard.findUnreadableKey(key); err != nil {
+		return nil, err
+	}
 	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
 	if len(value) == 0 && err == nil {
-		r.engine.countMiss(shard)
-		return nil, nil
+		lost := r.findLostRange(key)
+		if lost == nil || !lost.containsKey(key) {
+			r.engine.countMiss(shard)
+			return nil, nil
+		}
+		return nil, fmt.Errorf("%s: %w", formatKey(key), newLostRangeError(lost))
+	}
+	if err != nil {
+		if err = fmt.Errorf("%s: %w", formatKey(key), r.engine.checkError(err)); errors.Is(err, ErrDamaged) && shard != nil {
+			r.engine.addUnreadableKey(shard, key, r.generation, err)
+		}
+		return nil, err
 	}
 	if expiresAt, _ := getExpiry(key, value, &shardtime.Time{}); shard != nil && isDiscardable(key, value, expiresAt) {
 		shard.discardableHitCount.Add(1)
 	}
-	return value, r.engine.checkError(err)
+	return value, nil
 }
 
 // findValue chooses between Pebble's two lookups. DB.Get stops at the newest
@@ -184,7 +198,10 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		return nil, err
 	}
 	defer v.engine.calls.Done()
-	tables := &v.tableCursor
+	tables, lost := &v.tableCursor, v.findLostRange(v.lower)
+	if lost != nil && bytes.Compare(lost.first, v.upper) >= 0 {
+		lost = nil
+	}
 	maxBlockBytes := tables.getBlockBytes() + maxStepBlockBytes
 	if !v.isStarted {
 		v.isStarted = true
@@ -215,10 +232,13 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 				return nil, v.engine.checkError(err)
 			}
 			key = tables.key
-		case key == nil:
-			return nil, nil
-		default:
+		case key != nil:
 			advanceCursors(v.memtableCursors, key)
+		}
+		if lost != nil && (key == nil || bytes.Compare(key, lost.first) >= 0) {
+			return nil, newLostRangeError(lost)
+		} else if key == nil {
+			return nil, nil
 		}
 		if _, isLive := getExpiry(key, value, &shardTime); isLive && !isStateKey(key) {
 			if !visit(key, value) {

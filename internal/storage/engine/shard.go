@@ -23,6 +23,8 @@ type shard struct {
 	span keyspace.Span
 	// filter is nil or has every stored key. It is replaced under lock.
 	filter atomic.Pointer[keyFilter]
+	// unreadableKeys is replaced under Engine.mutex, never modified.
+	unreadableKeys atomic.Pointer[unreadableKeys]
 	// missBudget counts failed lookups down to the next considerFilter, and
 	// missCount, which only that function uses, sums them since the last scan.
 	missBudget atomic.Int64
@@ -57,7 +59,7 @@ type shard struct {
 }
 
 // LoadState returns the flushed state of a shard, or nil if the shard was never
-// stored. It also registers the shard for expiry.
+// stored. It also registers the shard for expiry, and must precede its reads and flushes.
 func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	if err := e.beginCall(); err != nil {
 		return nil, err
@@ -68,12 +70,16 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 		return nil, err
 	}
 	defer shard.unlock()
-	state, histogram, err := e.readState(span)
+	stored, err := e.readState(span)
 	if err != nil {
 		return nil, err
 	}
-	e.setExpiryState(shard, histogram, state)
-	return state, nil
+	e.setExpiryState(shard, stored.histogram, stored.applied)
+	if len(stored.lostRanges) > 0 {
+		e.setLostRanges(span.Shard, stored.lostRanges)
+		e.refreshDamage()
+	}
+	return stored.applied, nil
 }
 
 // searchShards returns the shards and the index of the first that ends above key.
@@ -96,7 +102,13 @@ func (e *Engine) findShard(key []byte) *shard {
 
 // lockShard registers and locks the shard of span.
 func (e *Engine) lockShard(ctx context.Context, span keyspace.Span) (*shard, error) {
+	entry := e.registerShard(span)
+	return entry, e.acquireLock(ctx, entry.lock)
+}
+
+func (e *Engine) registerShard(span keyspace.Span) *shard {
 	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	entry := e.findShard(span.StateKey)
 	if entry == nil {
 		entry = &shard{span: span, lock: make(chan struct{}, 1)}
@@ -105,8 +117,7 @@ func (e *Engine) lockShard(ctx context.Context, span keyspace.Span) (*shard, err
 		shards = slices.Insert(slices.Clone(shards), index, entry)
 		e.shards.Store(&shards)
 	}
-	e.mutex.Unlock()
-	return entry, e.acquireLock(ctx, entry.lock)
+	return entry
 }
 
 func (s *shard) unlock() { <-s.lock }
@@ -121,10 +132,10 @@ func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state 
 }
 
 // readState returns a nil state and an empty histogram for a shard that was never stored.
-func (e *Engine) readState(span keyspace.Span) (*nodev1.AppliedState, *expiryHistogram, error) {
+func (e *Engine) readState(span keyspace.Span) (storedState, error) {
 	value, closer, err := e.db.Get(span.StateKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, newExpiryHistogram(), nil
+		return storedState{shard: span.Shard, histogram: newExpiryHistogram()}, nil
 	}
 	var stored storedState
 	if err == nil {
@@ -132,30 +143,34 @@ func (e *Engine) readState(span keyspace.Span) (*nodev1.AppliedState, *expiryHis
 		stored, err = decodeState(value)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("read state of shard %d: %w", span.Shard, e.checkError(err))
+		return storedState{}, fmt.Errorf("read state of shard %d: %w", span.Shard, e.checkError(err))
 	}
 	if stored.shard != span.Shard {
-		return nil, nil, fmt.Errorf("read state of shard %d: key %x belongs to shard %d", span.Shard, span.StateKey, stored.shard)
+		return storedState{}, fmt.Errorf("read state of shard %d: key %x belongs to shard %d", span.Shard, span.StateKey, stored.shard)
 	}
-	return stored.applied, stored.histogram, nil
+	return stored, nil
 }
 
 // storedState is the value of a state key.
 type storedState struct {
-	shard     uint32
-	histogram *expiryHistogram
-	applied   *nodev1.AppliedState
+	shard      uint32
+	histogram  *expiryHistogram
+	applied    *nodev1.AppliedState
+	lostRanges []keyRange
 }
 
 func encodeState(state storedState) ([]byte, error) {
 	message, err := state.applied.MarshalVT()
-	return append(state.histogram.appendEncoding(binary.AppendUvarint(nil, uint64(state.shard))), message...), err
+	value := state.histogram.appendEncoding(binary.AppendUvarint(nil, uint64(state.shard)))
+	return append(appendLostRanges(value, state.lostRanges), message...), err
 }
 
 func decodeState(value []byte) (storedState, error) {
 	decoder := wire.NewDecoder(value)
-	state := storedState{uint32(decoder.ReadUvarint()), decodeExpiryHistogram(&decoder), &nodev1.AppliedState{}}
-	if err := errors.Join(state.applied.UnmarshalVT(decoder.ReadRaw(decoder.Len())), decoder.Err()); err != nil {
+	state := storedState{shard: uint32(decoder.ReadUvarint()), histogram: decodeExpiryHistogram(&decoder), applied: &nodev1.AppliedState{}}
+	lostRanges, message, err := cutLostRanges(decoder.ReadRaw(decoder.Len()))
+	state.lostRanges = lostRanges
+	if err := errors.Join(err, state.applied.UnmarshalVT(message), decoder.Err()); err != nil {
 		return storedState{}, fmt.Errorf("%w: decode state: %w", disk.ErrCorrupt, err)
 	}
 	return state, nil

@@ -1,5 +1,7 @@
 package engine
 
+import "github.com/dorellpay/onelog/internal/wakeup"
+
 // Stats describes the engine. Counters start at 0 on Open.
 type Stats struct {
 	// TableBytes and TableCount describe the live tables.
@@ -40,6 +42,10 @@ func (e *Engine) updateStats(update func(*Stats)) {
 
 // refreshStats copies Pebble's metrics, which waits for a MANIFEST write in progress.
 func (e *Engine) refreshStats() {
+	// A compaction removes a damaged table whose block was in the cache.
+	if len(e.GetDamage()) > 0 {
+		wakeup.Signal(e.damage.wakeup)
+	}
 	metrics := e.db.Metrics()
 	total := metrics.Total()
 	e.updateStats(func(stats *Stats) {

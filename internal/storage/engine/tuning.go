@@ -88,7 +88,11 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 		Logger:                     pebbleLogger{e},
 		EventListener: &pebble.EventListener{
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.checkError(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				if e.recordDamagedTable(&info) == nil {
+					_ = e.checkError(info.Details)
+				}
+			},
 			BackgroundError: e.handleCompactionError,
 		},
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // logIndexProperty names the table property that holds the highest log index.
@@ -51,22 +50,23 @@ func (w *tableWriter) addEntry(key, value []byte) error {
 // recordMerger. It follows addState.
 func (w *tableWriter) addOperand(key, value []byte) error { return w.writer.Merge(key, value) }
 
-// addState adds the state key of span, and stamps the table with state.Index.
-func (w *tableWriter) addState(span keyspace.Span, state *nodev1.AppliedState, histogram *expiryHistogram) error {
-	value, err := encodeState(storedState{span.Shard, histogram, state})
+// addState adds the state key of span, and stamps the table with its index.
+func (w *tableWriter) addState(span keyspace.Span, state storedState) error {
+	state.shard = span.Shard
+	value, err := encodeState(state)
 	if err != nil {
 		return err
 	}
-	w.logIndex = state.GetIndex()
+	w.logIndex = state.applied.GetIndex()
 	return w.addEntry(span.StateKey, value)
 }
 
 // addStateTable finishes the current table and writes one with only the state key.
-func (w *tableWriter) addStateTable(span keyspace.Span, state *nodev1.AppliedState, histogram *expiryHistogram) error {
+func (w *tableWriter) addStateTable(span keyspace.Span, state storedState) error {
 	if err := w.finishTable(); err != nil {
 		return err
 	}
-	if err := w.addState(span, state, histogram); err != nil {
+	if err := w.addState(span, state); err != nil {
 		return err
 	}
 	return w.finishTable()

@@ -2,7 +2,10 @@ package logstore
 
 import (
 	"encoding/binary"
+	"errors"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -214,17 +217,37 @@ func TestOpen_IgnoresFramesOfAnotherLogInTornEntry(t *testing.T) {
 	})
 }
 
-func TestStore_FailsWhenEntryToMoveIsDamaged(t *testing.T) {
+func TestStore_KeepsTheSegmentOfADamagedEntryUntilItsFlush(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		name, offset := h.getTail()
 		h.append(1, 0, 500)
 		h.commit()
 		require.NoError(t, h.disk.FlipBit(name, (offset+200)*8))
-		for range 30 {
-			h.append(2, 0, 14000)
-			h.submit()
-			synctest.Wait()
-		}
-		require.ErrorIs(t, h.store.Close(), disk.ErrCorrupt)
+		h.writeFlushed(2, 30*14000)
+		synctest.Wait()
+		require.ErrorIs(t, h.readShard(1), ErrChecksum)
+		damagedShards, _ := errors.AsType[DamagedShardsError](h.replay())
+		require.Equal(t, []uint32{1}, slices.Collect(maps.Keys(damagedShards)))
+		require.Zero(t, h.store.GetStats().TruncatedSegmentCount)
+
+		h.flush(1, 0)
+		h.writeFlushed(2, 30*14000)
+		synctest.Wait()
+		require.Positive(t, h.store.GetStats().TruncatedSegmentCount)
+		h.close()
+	})
+}
+
+func TestAssumeFlushed_KeepsTheRetainedLogOutOfTheReplayBytes(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		budget := h.store.options.ReplayBudget
+		h.writeFlushed(1, int(2*budget))
+		h.close()
+		store, err := h.tryOpen()
+		require.NoError(t, err)
+		defer store.Close()
+		require.Greater(t, store.GetStats().ReplayBytes, budget)
+		require.Less(t, store.AssumeFlushed(1), store.GetShards()[1].LastIndex)
+		require.LessOrEqual(t, store.GetStats().ReplayBytes, budget)
 	})
 }

@@ -25,6 +25,9 @@ const (
 	footerBytesPerShard  = 64
 )
 
+// ErrChecksum reports a damaged record or location table. Each belongs to one shard. It wraps disk.ErrCorrupt.
+var ErrChecksum = fmt.Errorf("checksum mismatch: %w", disk.ErrCorrupt)
+
 // span is a checksummed byte range of a file.
 type span struct{ offset, size, checksum uint32 }
 
@@ -34,7 +37,7 @@ func (s span) getEnd() int64 { return int64(s.offset) + int64(s.size) }
 func (s span) slice(data []byte, dataOffset int64) ([]byte, error) {
 	content := data[int64(s.offset)-dataOffset:][:s.size]
 	if disk.UpdateChecksum(0, content) != s.checksum {
-		return nil, fmt.Errorf("checksum mismatch in %d bytes at offset %d: %w", s.size, s.offset, disk.ErrCorrupt)
+		return nil, fmt.Errorf("%d bytes at offset %d: %w", s.size, s.offset, ErrChecksum)
 	}
 	return content, nil
 }

@@ -32,6 +32,10 @@ type maintainer struct {
 	marginBytes atomic.Int64
 	lacksSpace  atomic.Bool
 
+	// The last move that failed a checksum did so in this segment and shard.
+	damagedSegment *segment
+	damagedShard   uint32
+
 	// control may be ahead of its file, while isControlDirty.
 	control        *controlFile
 	controlHandle  disk.DirectFile

@@ -150,7 +150,7 @@ func visitEntries(l location, body []byte, low, high uint64, visit func(index, t
 
 // ReadEntries returns at least one durable entry of [low, high), consecutive
 // from low, up to about maxBytes. It blocks on the disk. Its errors include
-// ErrTruncated, ErrUnavailable and disk.ErrCorrupt.
+// ErrTruncated, ErrUnavailable, ErrChecksum and disk.ErrCorrupt.
 func (s *Store) ReadEntries(shard uint32, low, high uint64, maxBytes int) ([]*raftpb.Entry, error) {
 	sources, err := s.planRead(shard, low, high)
 	for err == nil {

@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -18,6 +19,26 @@ type replayExtent struct {
 	extentSource
 	shard uint32
 	low   uint64
+}
+
+// DamagedShardsError maps each shard whose replay has ended early to its ErrChecksum.
+// Replay has visited all entries of the other shards.
+type DamagedShardsError map[uint32]error
+
+func (d DamagedShardsError) Error() string { return errors.Join(d.Unwrap()...).Error() }
+
+func (d DamagedShardsError) Unwrap() []error { return slices.Collect(maps.Values(d)) }
+
+// recordError returns err unless it is confined to the shard.
+func (d DamagedShardsError) recordError(shard uint32, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if err = fmt.Errorf("shard %d in %s: %w", shard, path, err); !errors.Is(err, ErrChecksum) {
+		return err
+	}
+	d[shard] = err
+	return nil
 }
 
 // Replay visits, for each shard in after, the live entries with an index above
@@ -56,43 +77,52 @@ func (x *logIndex) planReplay(after map[uint32]uint64) map[fileID][]replayExtent
 
 func (d directory) replayFiles(files map[fileID][]replayExtent, visit func(uint32, uint64, uint64, raftpb.EntryType, []byte) error) (err error) {
 	var data []byte
+	damaged := DamagedShardsError{}
 	for _, id := range slices.SortedFunc(maps.Keys(files), func(a, b fileID) int {
 		return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(a.suffix, b.suffix))
 	}) {
 		path, extents := d.getPath(id.sequence, id.suffix), files[id]
 		var offset int64
-		if data, offset, err = d.loadExtents(path, extents, data); err != nil {
+		if data, offset, err = d.loadExtents(path, extents, data, damaged); err != nil {
 			return err
 		}
 		for _, e := range extents {
+			if damaged[e.shard] != nil {
+				continue
+			}
 			visitEntry := func(index, term uint64, entryType raftpb.EntryType, data []byte) error {
 				return visit(e.shard, index, term, entryType, data)
 			}
 			err := visitBodies(e.locations, 0, len(e.locations), e.lastIndex, data, offset, func(l location, lastIndex uint64, body []byte) error {
 				return visitEntries(l, body, e.low, lastIndex, visitEntry)
 			})
-			if err != nil {
-				return fmt.Errorf("shard %d in %s: %w", e.shard, path, err)
+			if err := damaged.recordError(e.shard, path, err); err != nil {
+				return err
 			}
 		}
 		delete(files, id)
+	}
+	if len(damaged) > 0 {
+		return damaged
 	}
 	return nil
 }
 
 // loadExtents sets the locations of the extents in one file, and returns the
 // part of the file that covers them.
-func (d directory) loadExtents(path string, extents []replayExtent, buffer []byte) (data []byte, offset int64, err error) {
+func (d directory) loadExtents(path string, extents []replayExtent, buffer []byte, damaged DamagedShardsError) (data []byte, offset int64, err error) {
 	err = d.useFile(path, func(file vfs.File) (err error) {
 		var end int64
 		offset = math.MaxInt64
 		for i := range extents {
 			e := &extents[i]
-			if e.locations, err = e.loadLocations(file, e.low, e.lastIndex); err != nil {
+			if e.locations, err = e.loadLocations(file, e.low, e.lastIndex); err == nil {
+				offset, end = min(offset, int64(e.locations[0].offset)), max(end, e.locations[len(e.locations)-1].getEnd())
+			} else if err := damaged.recordError(e.shard, path, err); err != nil {
 				return err
 			}
-			offset, end = min(offset, int64(e.locations[0].offset)), max(end, e.locations[len(e.locations)-1].getEnd())
 		}
+		offset = min(offset, end)
 		data, err = readRange(file, offset, end-offset, buffer)
 		return err
 	})

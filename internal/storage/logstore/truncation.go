@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -171,7 +172,12 @@ func (m *maintainer) moveEntries() error {
 			data, e.locations = append(data, body...), append(e.locations, l)
 			return nil
 		})
-		if err != nil {
+		if errors.Is(err, ErrChecksum) {
+			// The segment stays pinned until the shard's flush, which does not read the log.
+			s.options.Logger.Warn("cannot move a damaged log record", "shard", e.shard, "segment", pinned.sequence, "error", err)
+			m.damagedSegment, m.damagedShard = pinned, e.shard
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("move entries of shard %d: %w", e.shard, err)
 		}
 	}
@@ -201,6 +207,22 @@ func (s *Store) getNextAge(target *segment) int64 {
 	return s.index.getActiveSegment().logOffset + s.options.SegmentSize - target.logOffset
 }
 
+// AssumeFlushed is SetFlushedIndex for a shard whose flushed index cannot be read. It returns the last
+// committed entry that is too old to replay and was not moved, and so keeps the shard within the replay budget.
+func (s *Store) AssumeFlushed(id uint32) (index uint64) {
+	s.mutex.Lock()
+	shard := s.index.shards[id]
+	index = shard.TruncatedIndex
+	for i := range shard.extents {
+		if e := &shard.extents[i]; !e.isMoved() && s.getNextAge(e.segment) > s.getMaxUnflushedAge() {
+			index = max(index, min(shard.getLastIndex(i), shard.HardState.Commit))
+		}
+	}
+	s.mutex.Unlock()
+	s.SetFlushedIndex(id, index)
+	return index
+}
+
 // findSegmentToMove returns nil if no move is due. During a flush lag a move frees only
 // the frames without entries, which nothing throttles, so it waits until those have nearly exhausted the reserve.
 func (s *Store) findSegmentToMove() *segment {
@@ -223,6 +245,9 @@ func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSou
 	defer s.mutex.Unlock()
 	// After a rollover, dropSegments has to make room first.
 	if pinned = s.findSegmentToMove(); pinned == nil || !m.canDrop(pinned) || m.lastSpareSequence != s.index.getActiveSegment().sequence+spareSegmentCount {
+		return nil, nil, nil
+	}
+	if pinned == m.damagedSegment && s.index.hasUnflushedEntries(m.damagedShard, pinned) {
 		return nil, nil, nil
 	}
 	// A moved file lacks a shard only if its flushed index is lower than before a restart.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -48,6 +49,7 @@ var faults = []fault{
 	{"read error", (*injection).failRead},
 	{"full disks", (*injection).fillDisks},
 	{"bit flip", (*injection).flipRandomBit},
+	{"bit flips in the tables of all nodes", (*injection).flipBitsInTables},
 	{"empty disk", (*injection).wipeDisk},
 	{"unmounted disk", (*injection).unmountDisk},
 	{"clock jump", (*injection).jumpClock},
@@ -277,6 +279,33 @@ func (i *injection) flipRandomBit() {
 		i.logEvent("flip bit %d of %s on %s: error %v", bitIndex, file.Path, i.target.host, device.FlipBit(file.Path, bitIndex))
 	}
 	i.restartTargetLater()
+}
+
+// flipBitsInTables damages one replica on each node, as far as there are shards. No store may be replaced for that.
+func (i *injection) flipBitsInTables() {
+	shards, nodeIndexes := i.random.Perm(i.options.shardCount+1), i.random.Perm(len(i.nodes))
+	paths, bitIndexes := map[*simNode]string{}, map[*simNode]int64{}
+	for index := range min(len(shards), len(nodeIndexes)) {
+		machine := i.nodes[nodeIndexes[index]]
+		if tables := machine.listTables(uint32(shards[index])); len(tables) > 0 {
+			table := pickOne(i.random, tables...)
+			paths[machine], bitIndexes[machine] = table.Path, i.random.Int64N(8*table.Size)
+		}
+	}
+	if !i.monitor.reserveTableDamage(maps.Clone(paths)) {
+		return
+	}
+	for _, machine := range i.nodes {
+		if path, bitIndex := paths[machine], bitIndexes[machine]; path != "" {
+			i.logEvent("flip bit %d of %s on %s: error %v", bitIndex, path, machine.host, machine.getDisk().FlipBit(path, bitIndex))
+		}
+	}
+	// The block cache hides a flipped bit until a restart.
+	for _, index := range nodeIndexes[:i.random.IntN(len(nodeIndexes)+1)] {
+		i.nodes[index].crashProcess(i.drawCrashMode())
+		time.Sleep(i.duration / time.Duration(len(nodeIndexes)))
+		i.nodes[index].startProcess()
+	}
 }
 
 func (i *injection) wipeDisk() {

@@ -71,6 +71,9 @@ func (s *simulation) checkShard(statuses map[*simNode]*nodev1.NodeStatus, shard 
 		if replica == nil {
 			continue
 		}
+		if replica.Damage != "" {
+			return nil, fmt.Errorf("the replica on %s is damaged: %s", machine.host, replica.Damage)
+		}
 		if !replica.CaughtUp || len(replica.Membership.Members) != len(nodeIDs) {
 			return nil, fmt.Errorf("placement is %v, and %s has not caught up with it: %v", nodeIDs, machine.host, replica)
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -39,6 +40,8 @@ type monitor struct {
 	returnedNodes []*simNode
 	// removalCount is the number of injected removals since the cluster was healthy.
 	removalCount int
+	// flippedTables holds the paths of the tables with a flipped bit, at most one per shard.
+	flippedTables map[*simNode]string
 }
 
 func newMonitor(s *simulation) *monitor {
@@ -126,7 +129,7 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 func (m *monitor) reserveDamage(machine *simNode) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.damagedNodes[machine] || len(m.damagedNodes)+m.removalCount >= (m.simulation.options.replicaCount-1)/2 {
+	if m.damagedNodes[machine] || !m.toleratesDamage() {
 		return false
 	}
 	if machine == nil {
@@ -150,6 +153,21 @@ func (m *monitor) recordReturn(machine *simNode) {
 	m.returnedNodes = append(m.returnedNodes, machine)
 }
 
+func (m *monitor) toleratesDamage() bool {
+	return len(m.damagedNodes)+m.removalCount+min(len(m.flippedTables), 1) < (m.simulation.options.replicaCount-1)/2
+}
+
+// reserveTableDamage is reserveDamage for one table of each shard. It lasts until those files are deleted.
+func (m *monitor) reserveTableDamage(paths map[*simNode]string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.flippedTables) > 0 || !m.toleratesDamage() {
+		return false
+	}
+	m.flippedTables = paths
+	return true
+}
+
 // observeHealth records that every shard has all its replicas. A damaged node
 // that still has its store remains damaged: a flipped bit can stay unread.
 func (m *monitor) observeHealth(statuses map[*simNode]*nodev1.NodeStatus) {
@@ -159,6 +177,7 @@ func (m *monitor) observeHealth(statuses map[*simNode]*nodev1.NodeStatus) {
 		delete(m.damagedNodes, machine)
 	}
 	m.removalCount, m.returnedNodes = 0, nil
+	maps.DeleteFunc(m.flippedTables, func(machine *simNode, path string) bool { return len(machine.listFiles(newPathFilter(path))) == 0 })
 	for machine, status := range statuses {
 		if m.storeIDs[machine] != status.Node.StoreId {
 			m.storeIDs[machine] = status.Node.StoreId
@@ -178,6 +197,12 @@ func (m *monitor) findLatestLeader(shard uint32) (leader *simNode) {
 		}
 	}
 	return leader
+}
+
+func (m *monitor) findLatestReplica(machine *simNode, shard uint32) *nodev1.ReplicaStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return findReplica(m.statuses[machine], shard)
 }
 
 func findReplica(status *nodev1.NodeStatus, shard uint32) *nodev1.ReplicaStatus {

@@ -33,6 +33,9 @@ func (s *simulation) getReplicaCount(shard uint32) int {
 // checkQuorum returns an error if a replica's membership lets fewer disks than a
 // majority of replicaCount commit an entry, or a leader has applied such an entry.
 func checkQuorum(replica *nodev1.ReplicaStatus, replicaCount int) error {
+	if replica.Membership == nil && replica.Damage != "" {
+		return nil // The replica is not loaded.
+	}
 	voterCount, diskCount, expectedCount := 0, 0, replicaCount/2+1
 	for index, member := range replica.Membership.Members {
 		if member.Learner {

@@ -197,6 +197,11 @@ func newPathFilter(substring string) func(string) bool {
 	return func(path string) bool { return strings.Contains(path, substring) }
 }
 
+func (n *simNode) isStoreKept(storeID uint64) bool {
+	status := n.requireStatus()
+	return status.State == nodev1.NodeStatus_STATE_ACTIVE && status.Node.StoreId == storeID
+}
+
 // NATS #7549 and #7556: single-bit errors on a minority lost acknowledged records.
 func TestCorruption_OfTwoReplicasIsRepairedAndNeverReturned(t *testing.T) {
 	for name, corrupt := range map[string]corruption{
@@ -226,7 +231,14 @@ func TestCorruption_OfTwoReplicasIsRepairedAndNeverReturned(t *testing.T) {
 				s.startNodes()
 				stopReads := s.watchReads(key, marker, s.nodes...)
 				for machine, storeID := range storeIDs {
-					machine.waitUntilRebuilt(storeID)
+					// A log record's shard is known if its segment is sealed.
+					if name == "table" || name == "log_record" && machine.isStoreKept(storeID) {
+						s.scrubUntilRepaired()
+						require.True(s.t, machine.isStoreKept(storeID))
+						machine.requireCounterAtLeast(repairCounter, 1)
+					} else {
+						machine.waitUntilRebuilt(storeID)
+					}
 				}
 				for _, machine := range s.nodes {
 					require.Equal(s.t, marker, string(s.applyAsLeader(machine, newGet(key, linearizable)).Results[0].Value))

@@ -976,7 +976,7 @@ type Request struct {
 	Consistency Consistency `protobuf:"varint,6,opt,name=consistency,proto3,enum=onelog.v1.Consistency" json:"consistency,omitempty"`
 	// Stream only, instead of all of the above but id: asks whether the node
 	// leads this shard. It is applied, without results, if a majority confirms
-	// that. It is never forwarded.
+	// that, or if the leader cannot read its tables. It is never forwarded.
 	ProbeShardId uint32 `protobuf:"varint,7,opt,name=probe_shard_id,json=probeShardId,proto3" json:"probe_shard_id,omitempty"`
 	// Stream only. If not 0, a request whose records or results may take more bytes
 	// than this and than 1 KiB, at 128 per result plus keys and values, is refused with

@@ -1113,6 +1113,8 @@ type ReplicaStatus struct {
 	WaitReason string `protobuf:"bytes,25,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// Why the replica has stopped: the shard's replicas have committed different entries.
 	Divergence string `protobuf:"bytes,26,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// What the replica cannot read until it is repaired. Without a membership, it has not loaded its state.
+	Damage string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The shard refuses writes that add data, because no live majority has disk space.
 	LacksSpace    bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1306,6 +1308,13 @@ func (x *ReplicaStatus) GetWaitReason() string {
 func (x *ReplicaStatus) GetDivergence() string {
 	if x != nil {
 		return x.Divergence
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
 	}
 	return ""
 }
@@ -2435,11 +2444,13 @@ func (x *InstallProgress) GetIsPulling() bool {
 }
 
 type ReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	ShardId       uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ShardId   uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Index     uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// ReadReplica only: the caller repairs its own replica.
+	Repair        *Repair `protobuf:"bytes,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2513,68 @@ func (x *ReplicaRequest) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaRequest) GetRepair() *Repair {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+// Repair lets a replica_id of 0 select any replica. A replica is the source of one repair at a time.
+type Repair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source may omit the engine keys up to this one.
+	LastKey []byte `protobuf:"bytes,1,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// A damaged source sends its records up to the damage. Otherwise it refuses. Both end with DATA_LOSS.
+	AllowsDamage  bool `protobuf:"varint,2,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Repair) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *Repair) GetAllowsDamage() bool {
+	if x != nil {
+		return x.AllowsDamage
+	}
+	return false
+}
+
 type EntryBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
@@ -2515,7 +2588,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2600,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2613,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -2580,7 +2653,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2665,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2678,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -2653,7 +2726,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2738,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2751,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -2706,7 +2779,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2791,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2804,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -2839,7 +2912,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"7\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\xf8\x06\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\x90\a\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -2873,7 +2946,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"waitReason\x12\x1e\n" +
 	"\n" +
 	"divergence\x18\x1a \x01(\tR\n" +
-	"divergence\x12\x1f\n" +
+	"divergence\x12\x16\n" +
+	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
 	"lacksSpace\"\x98\b\n" +
 	"\n" +
@@ -2995,14 +3069,18 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"0\n" +
 	"\x0fInstallProgress\x12\x1d\n" +
 	"\n" +
-	"is_pulling\x18\x01 \x01(\bR\tisPulling\"\x7f\n" +
+	"is_pulling\x18\x01 \x01(\bR\tisPulling\"\xaf\x01\n" +
 	"\x0eReplicaRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"c\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12.\n" +
+	"\x06repair\x18\x05 \x01(\v2\x16.onelog.node.v1.RepairR\x06repair\"H\n" +
+	"\x06Repair\x12\x19\n" +
+	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
+	"\rallows_damage\x18\x02 \x01(\bR\fallowsDamage\"c\n" +
 	"\n" +
 	"EntryBatch\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -3057,7 +3135,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -3091,12 +3169,13 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*SnapshotTarget)(nil),              // 29: onelog.node.v1.SnapshotTarget
 	(*InstallProgress)(nil),             // 30: onelog.node.v1.InstallProgress
 	(*ReplicaRequest)(nil),              // 31: onelog.node.v1.ReplicaRequest
-	(*EntryBatch)(nil),                  // 32: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 33: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 34: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 35: onelog.node.v1.Checksum
-	nil,                                 // 36: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 37: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*Repair)(nil),                      // 32: onelog.node.v1.Repair
+	(*EntryBatch)(nil),                  // 33: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 34: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 35: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 36: onelog.node.v1.Checksum
+	nil,                                 // 37: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 38: onelog.node.v1.RecoveryCondition.ReplicasEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -3112,63 +3191,64 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	1,  // 10: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	4,  // 11: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	15, // 12: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	36, // 13: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	37, // 13: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	17, // 14: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	6,  // 15: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 16: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	9,  // 17: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	37, // 18: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	38, // 18: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
 	25, // 19: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	6,  // 20: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
 	25, // 21: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	8,  // 22: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
 	25, // 23: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	29, // 24: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	10, // 25: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	26, // 26: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	14, // 27: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	18, // 28: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	18, // 29: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	6,  // 30: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 31: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	19, // 32: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	20, // 33: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	21, // 34: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	22, // 35: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	23, // 36: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	24, // 37: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	27, // 38: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	33, // 39: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	31, // 40: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	31, // 41: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	28, // 42: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	28, // 43: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	34, // 44: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 45: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	16, // 46: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 47: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 48: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 49: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	6,  // 50: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	9,  // 51: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 52: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 53: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 54: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 55: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 56: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 57: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	30, // 58: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	33, // 59: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	32, // 60: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	33, // 61: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	35, // 62: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	35, // 63: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 64: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	46, // [46:65] is the sub-list for method output_type
-	27, // [27:46] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	32, // 24: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	29, // 25: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	10, // 26: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	26, // 27: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	14, // 28: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	18, // 29: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	18, // 30: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	6,  // 31: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 32: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	19, // 33: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	20, // 34: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	21, // 35: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	22, // 36: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	23, // 37: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	24, // 38: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	27, // 39: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	34, // 40: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	31, // 41: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	31, // 42: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	28, // 43: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	28, // 44: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	35, // 45: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 46: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	16, // 47: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 48: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 49: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 50: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	6,  // 51: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	9,  // 52: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 53: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 54: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 55: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 56: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 57: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 58: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	30, // 59: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	34, // 60: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	33, // 61: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	34, // 62: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	36, // 63: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	36, // 64: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 65: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	47, // [47:66] is the sub-list for method output_type
+	28, // [28:47] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -3182,7 +3262,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/wakeup"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// unloadedReplica is a replica whose applied state or unflushed entries were unreadable at the start.
+// It takes no part in Raft, and its log stays as it was, until a repair loads it or it is erased.
+// Its ID is among the worker's tombstones, so that no snapshot creates it again without that log.
+type unloadedReplica struct {
+	// flushedIndex is the index up to which the log may be truncated.
+	flushedIndex uint64
+	cause        error
+}
+
+func (w *worker) addUnloadedReplica(shard uint32, flushedIndex uint64, cause error) {
+	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, cause}, w.store.log.GetShards()[shard].ReplicaID
+	w.store.logger.Error("the replica cannot be loaded, and will be repaired from its peers", "shard", shard, "error", cause)
+}
+
+// applyDamage gives a replica the engine's present finding.
+func (w *worker) applyDamage(hosted *hostedReplica) {
+	s := w.store
+	isDamaged := s.engine.GetDamage()[hosted.GetShard()] != ""
+	if hosted.IsDamaged() == isDamaged {
+		return
+	}
+	if hosted.SetDamaged(isDamaged); isDamaged {
+		s.logger.Error("the replica is damaged, and will be repaired from its peers", "shard", hosted.GetShard())
+		// The damaged block may have the applied state, which a restart needs.
+		hosted.space.dueIndex = hosted.GetAppliedIndex()
+		wakeup.Signal(s.repairWakeup)
+	}
+}
+
+func (s *store) handleDamageChange() {
+	s.postToAll(func(w *worker) {
+		for _, hosted := range w.replicas {
+			w.applyDamage(hosted)
+		}
+	})
+}
+
+// listDamagedShards lists the unloaded replicas first, because they do not vote.
+func (w *worker) listDamagedShards() ([]uint32, error) {
+	shards := slices.Sorted(maps.Keys(w.unloaded))
+	for _, hosted := range w.replicas {
+		if hosted.IsDamaged() {
+			shards = append(shards, hosted.GetShard())
+		}
+	}
+	return shards, nil
+}
+
+func (w *worker) describeUnloadedReplicas() (replicas []*nodev1.ReplicaStatus) {
+	for shard, unloaded := range w.unloaded {
+		replicas = append(replicas, &nodev1.ReplicaStatus{ShardId: shard, ReplicaId: w.tombstones[shard], Damage: unloaded.cause.Error()})
+	}
+	return replicas
+}
+
+// readAppliedEntries reads the start of [low, high) for a peer. The replica has applied a damaged
+// record, so it needs no repair, but only a flush, after which no restart reads that record.
+func (s *store) readAppliedEntries(shard uint32, low, high uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.log.ReadEntries(shard, low, high, loadBytes)
+	if !errors.Is(err, logstore.ErrChecksum) {
+		return entries, s.checkReadError(err)
+	}
+	w := s.getWorker(shard)
+	w.post(func() {
+		if hosted := w.shards[shard]; hosted != nil {
+			hosted.space.dueIndex = hosted.GetAppliedIndex()
+		}
+	})
+	return nil, err
+}
+
+// checkIntact refuses a damaged replica as the source of a snapshot.
+func (s *store) checkIntact(shard uint32) error {
+	if s.engine.GetDamage()[shard] != "" {
+		return fmt.Errorf("%w of shard %d", engine.ErrDamaged, shard)
+	}
+	return nil
+}

@@ -1,0 +1,338 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/priority"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/transport"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// A repair replaces the tables of a damaged replica with a peer's records, and keeps its log and its
+// votes. It needs no leader, no controller and no membership change. See journal/damaged-replicas.md.
+
+const (
+	// The delay after a failed repair doubles between these bounds.
+	minRepairDelay, maxRepairDelay = 2 * consensus.TickInterval, 4 * transport.ResponseTimeout
+	// failedRepairRate, in bytes per second, bounds the mean traffic of a shard's failed repairs.
+	failedRepairRate = 16 << 20
+)
+
+// repairTarget is a replica that is being repaired.
+type repairTarget interface {
+	// acceptState returns nil if records at a source's state can be installed.
+	acceptState(ctx context.Context, state *nodev1.AppliedState) error
+	// installTables takes the accepted state with the lowest index.
+	installTables(ctx context.Context, installer *engine.Installer, state *nodev1.AppliedState) error
+}
+
+// repair is one attempt to repair a replica.
+type repair struct {
+	store  *store
+	shard  uint32
+	target repairTarget
+	// replicaID is the local replica's. sources have an ID of 0 where that is unknown.
+	replicaID uint64
+	sources   []*nodev1.Member
+	minIndex  uint64
+
+	installer *engine.Installer
+	// state has the lowest index among the sources that were read.
+	state         *nodev1.AppliedState
+	receivedBytes int64
+}
+
+// repairRetry is the schedule of a shard whose repair has failed.
+type repairRetry struct {
+	dueTime time.Time
+	delay   time.Duration
+}
+
+// runRepairs repairs one replica at a time, because a repair holds that replica's flushes.
+func (s *store) runRepairs() {
+	priority.LowerPermanently()
+	for retries := map[uint32]repairRetry{}; s.ctx.Err() == nil; {
+		nextRetries := map[uint32]repairRetry{}
+		for _, w := range s.workers {
+			shards, _ := callWorker(s.ctx, w, w.listDamagedShards)
+			for _, shard := range shards {
+				if retry, isRepaired := s.attemptRepair(shard, retries[shard]); !isRepaired {
+					nextRetries[shard] = retry
+				}
+			}
+		}
+		var timeout <-chan time.Time
+		if retries = nextRetries; len(retries) > 0 {
+			timeout = time.After(minRepairDelay)
+		}
+		select {
+		case <-timeout:
+		case <-s.repairWakeup:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (s *store) attemptRepair(shard uint32, retry repairRetry) (_ repairRetry, isRepaired bool) {
+	startTime := time.Now()
+	if startTime.Before(retry.dueTime) {
+		return retry, false
+	}
+	r := &repair{store: s, shard: shard, installer: s.engine.NewInstaller(keyspace.GetSpan(shard, s.shardCount))}
+	defer r.installer.Abort()
+	err := r.replaceTables(s.ctx)
+	if err == nil {
+		s.node.metrics.repairedCount.Add(1)
+		s.logger.Info("repaired a replica", "shard", shard, "received_bytes", r.receivedBytes, "duration", time.Since(startTime))
+		return repairRetry{}, true
+	}
+	// A repair that waits for a source fails many times, so only the attempt that reaches the longest delay is logged.
+	delay := min(max(2*retry.delay, minRepairDelay), maxRepairDelay)
+	if delay == maxRepairDelay && retry.delay < delay && s.ctx.Err() == nil {
+		s.logger.Warn("the repair of a replica failed and will be retried", "shard", shard, "error", err)
+	}
+	wait := delay - rand.N(delay/2) + time.Duration(r.receivedBytes/failedRepairRate)*time.Second
+	return repairRetry{dueTime: time.Now().Add(wait), delay: delay}, false
+}
+
+func (r *repair) replaceTables(ctx context.Context) error {
+	s, w := r.store, r.store.getWorker(r.shard)
+	defer w.post(func() {
+		if hosted := w.shards[r.shard]; hosted != nil {
+			hosted.flush.isHeld = false
+		}
+	})
+	if _, err := callWorker(ctx, w, func() (struct{}, error) { return struct{}{}, r.selectTarget(w) }); err != nil {
+		return err
+	}
+	if err := r.readSources(ctx); err != nil {
+		return err
+	}
+	if _, inProgress := s.snapshots.replacing.LoadOrStore(r.shard, true); inProgress {
+		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, r.shard)
+	}
+	defer s.snapshots.replacing.Delete(r.shard)
+	r.state.ReplicaId = r.replicaID
+	return s.checkReadError(r.target.installTables(ctx, r.installer, r.state))
+}
+
+func (r *repair) selectTarget(w *worker) error {
+	switch hosted, unloaded := w.shards[r.shard], w.unloaded[r.shard]; {
+	case hosted != nil && hosted.IsDamaged():
+		hosted.flush.isHeld = true
+		r.target, r.minIndex = &runningTarget{w, hosted}, hosted.GetAppliedIndex()
+		r.sources = slices.Clone(hosted.GetMembership().Members)
+	case unloaded != nil:
+		r.target, r.minIndex = &unloadedTarget{worker: w, shard: r.shard, replica: unloaded}, unloaded.flushedIndex
+		for _, nodeID := range r.store.node.LoadTopology().Shards[r.shard].NodeIds {
+			if nodeID != r.store.identity.NodeId {
+				r.sources = append(r.sources, &nodev1.Member{NodeId: nodeID})
+			}
+		}
+	default:
+		return fmt.Errorf("shard %d has no damaged replica here", r.shard)
+	}
+	r.replicaID = w.getHighestReplicaID(r.shard)
+	return nil
+}
+
+// readSources fills the installer. Each source continues after the last key of the previous one.
+// Damaged sources, the local replica included, are read only if no connected one is intact.
+func (r *repair) readSources(ctx context.Context) error {
+	rand.Shuffle(len(r.sources), func(i, j int) { r.sources[i], r.sources[j] = r.sources[j], r.sources[i] })
+	for allowsDamage := false; ; allowsDamage = true {
+		failures := []error{fmt.Errorf("no replica of shard %d has sent all records", r.shard)}
+		startKey, areAllDamaged := bytes.Clone(r.installer.GetLastKey()), true
+		for _, source := range r.sources {
+			if source.NodeId != r.store.identity.NodeId && !r.store.isConnected(source.NodeId) {
+				continue
+			}
+			err := r.readSource(ctx, source, allowsDamage)
+			if err == nil {
+				return nil
+			}
+			failures = append(failures, fmt.Errorf("node %d: %w", source.NodeId, err))
+			areAllDamaged = areAllDamaged && status.Code(err) == codes.DataLoss
+		}
+		if !allowsDamage && !areAllDamaged || allowsDamage && bytes.Equal(startKey, r.installer.GetLastKey()) {
+			return errors.Join(failures...)
+		}
+	}
+}
+
+// isConnected also asks for the connection, which no other replica may need.
+func (s *store) isConnected(nodeID uint32) bool {
+	peer := s.transport.GetPeer(nodeID)
+	peer.Require()
+	return peer.GetLiveStoreID() != 0
+}
+
+func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDamage bool) error {
+	s := r.store
+	connection, err := s.dialNode(source.NodeId)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	if source.NodeId != s.identity.NodeId {
+		peer := &nodev1.Member{NodeId: source.NodeId, StoreId: s.transport.GetPeer(source.NodeId).GetLiveStoreID()}
+		s.startJob(func() { s.abortOnPeerLoss(ctx, abort, peer) })
+	}
+	lastKey := bytes.Clone(r.installer.GetLastKey())
+	chunks, err := nodev1.NewNodeClient(connection).ReadReplica(ctx, &nodev1.ReplicaRequest{
+		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: source.ReplicaId, Index: r.minIndex,
+		Repair: &nodev1.Repair{LastKey: lastKey, AllowsDamage: allowsDamage},
+	})
+	if err != nil {
+		return err
+	}
+	receive := snapshot.ObserveState(s.watchChunks(chunks.Recv, transferTimeout, abort), func(state *nodev1.AppliedState) error {
+		return r.acceptState(ctx, state)
+	})
+	_, err = snapshot.Read(ctx, receive, s.snapshots.receiveRate, func(key, record []byte) error {
+		// A source of format version 2 starts at the first key.
+		if r.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, lastKey) <= 0 {
+			return nil
+		}
+		return r.installer.Add(key, record)
+	})
+	return err
+}
+
+// acceptState requires the local replica among the members. After recover, a shard has another history and other replicas.
+func (r *repair) acceptState(ctx context.Context, state *nodev1.AppliedState) error {
+	isLocal := func(m *nodev1.Member) bool {
+		return m.ReplicaId == r.replicaID && m.StoreId == r.store.identity.StoreId
+	}
+	if state.Index < r.minIndex || !slices.ContainsFunc(state.GetMembership().GetMembers(), isLocal) {
+		return fmt.Errorf("the source is at index %d with members %v, expected at least index %d and replica %d", state.Index, state.Membership, r.minIndex, r.replicaID)
+	}
+	if err := r.target.acceptState(ctx, state); err != nil {
+		return err
+	}
+	if r.state == nil || state.Index < r.state.Index {
+		r.state = state.CloneVT()
+	}
+	return nil
+}
+
+// runningTarget is a replica that goes on applying entries, and starts no flush. Its memtables have
+// every key that has changed since its flushed index. So records of any index from that one to the
+// applied index give the right state beneath them, and the tables can change while it runs.
+type runningTarget struct {
+	worker *worker
+	hosted *hostedReplica
+}
+
+// acceptState waits until the replica has applied the state's index, and a restart would too.
+func (t *runningTarget) acceptState(ctx context.Context, state *nodev1.AppliedState) error {
+	w, hosted := t.worker, t.hosted
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	for {
+		ticket, err := callWorker(ctx, w, func() (*uint64, error) {
+			if w.shards[hosted.GetShard()] != hosted || hosted.suspended {
+				return nil, fmt.Errorf("replica %d of shard %d was replaced", hosted.GetID(), hosted.GetShard())
+			}
+			if hosted.GetAppliedIndex() < state.Index || hosted.flush.request != nil {
+				return nil, nil
+			}
+			hosted.StoreCommitIndex()
+			return new(w.submitBatch()), nil
+		})
+		if err == nil && ticket != nil {
+			return w.store.log.WaitDurable(ctx, *ticket)
+		} else if err == nil {
+			err = clock.Sleep(ctx, consensus.TickInterval/8)
+		}
+		if err != nil {
+			return fmt.Errorf("wait for index %d: %w", state.Index, err)
+		}
+	}
+}
+
+func (t *runningTarget) installTables(ctx context.Context, installer *engine.Installer, state *nodev1.AppliedState) error {
+	// A snapshot or an erasure may have replaced the replica during the transfer.
+	if err := t.acceptState(ctx, state); err != nil {
+		return err
+	}
+	return installer.Commit(ctx, state)
+}
+
+// unloadedTarget is loaded as at a start, from a state of one index and the later entries of its own log.
+type unloadedTarget struct {
+	worker  *worker
+	shard   uint32
+	replica *unloadedReplica
+	// entries follow index, which is 0 until a state is accepted.
+	index   uint64
+	entries []*raftpb.Entry
+}
+
+// acceptState reads the entries, which the replica may have acknowledged. A state that
+// its log lacks is committed, so it contradicts or covers all of them.
+func (t *unloadedTarget) acceptState(_ context.Context, state *nodev1.AppliedState) error {
+	if t.index == state.Index {
+		return nil
+	} else if t.index != 0 {
+		return fmt.Errorf("the source is at index %d, expected %d", state.Index, t.index)
+	}
+	log := t.worker.store.log
+	stored := log.GetShards()[t.shard]
+	var entries []*raftpb.Entry
+	for next := state.Index + 1; containsEntry(stored, state.Index, state.Term) && next <= stored.LastIndex; {
+		batch, err := log.ReadEntries(t.shard, next, stored.LastIndex+1, loadBytes)
+		if err != nil {
+			return err
+		}
+		entries, next = append(entries, batch...), next+uint64(len(batch))
+	}
+	t.index, t.entries = state.Index, entries
+	return nil
+}
+
+func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.Installer, state *nodev1.AppliedState) error {
+	w := t.worker
+	if isUnloaded, err := callWorker(ctx, w, func() (bool, error) { return w.unloaded[t.shard] == t.replica, nil }); !isUnloaded {
+		return errors.Join(err, fmt.Errorf("the replica of shard %d was replaced", t.shard))
+	}
+	if err := installer.Commit(ctx, state); err != nil {
+		return err
+	}
+	_, err := callWorker(ctx, w, func() (struct{}, error) {
+		delete(w.unloaded, t.shard)
+		hosted, _, err := w.loadReplica(t.shard, state, w.store.log.GetShards()[t.shard])
+		for index := 0; err == nil && index < len(t.entries); index++ {
+			entry := t.entries[index]
+			err = hosted.RecoverEntry(entry.GetIndex(), entry.GetTerm(), entry.GetType(), entry.Data)
+		}
+		if err == nil {
+			err = hosted.Start()
+		}
+		if err != nil {
+			w.store.reportDamage(err)
+			return struct{}{}, err
+		}
+		w.markDirty(hosted)
+		w.activateReplicas()
+		return struct{}{}, nil
+	})
+	return err
+}
