@@ -60,3 +60,20 @@ func TestDo_LeavesARelayThatCannotReachTheLeaderEither(t *testing.T) {
 		requireAppliedBy(t, 1, f.sendWrite(1, 7*time.Second))
 	})
 }
+
+func TestDo_KeepsTheLeaderWhenItCannotReadOneKey(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(a servertest.Attempt) {
+			a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonReadFailed, "mock refusal")))
+		})
+		responses := f.submitWrites(1, 1, time.Second)
+		read := newIncrement(1)
+		read.Operations[0].Type, read.Operations[0].Delta = request.Get, 0
+		for range 20 {
+			requireAppliedBy(t, 1, f.client.Do(f.newContext(5*time.Millisecond), read))
+			time.Sleep(time.Millisecond)
+		}
+		require.Zero(t, f.client.GetStats().ProbeCount)
+		require.Equal(t, request.ReasonReadFailed, (<-responses).Error.Reason)
+	})
+}

@@ -262,7 +262,10 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 		// The source still leads and serves reads.
 		s.throttledRefusal, s.nextWriteAt = response, now+throttledWriteInterval
 	default:
-		s.handleRefusal(c, source, response.Error.LeaderNodeId)
+		// A failed read concerns only this call's keys.
+		if response.Error.Reason != request.ReasonReadFailed {
+			s.handleRefusal(c, source, response.Error.LeaderNodeId)
+		}
 		if c.failureCount >= immediateRetryCount {
 			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
 		}
