@@ -67,7 +67,7 @@ amplification. The next plan was to reuse the files of deleted tables. Before bu
 | 256 MiB | New files | 11 / 18 to 29 / 59, every 36 s |
 | 256 MiB | Overwrites | 9 / 26 to 14 / 30, every 36 to 40 s |
 
-**So the conclusion above was half wrong, and reusing files would gain little.** A flush of this device takes 0.14 ms on average, so the host probably keeps the writes in its page cache, writes them back after
+**So the conclusion above was half wrong, and reusing files seemed to gain little.** A [prototype](#reusing-table-files-in-onelog) later contradicted that estimate. A flush of this device takes 0.14 ms on average, so the host probably keeps the writes in its page cache, writes them back after
 30 s, and meanwhile throttles the guest. New blocks make that worse. A diagnostic run with the tables in memory had one episode, 30 s after the zero fill of the logs, and then none for 150 s.
 
 A throttled disk serves all writes in one queue, so the log waited behind the tables. Each row below is one run of about five minutes on a new cluster, with 5 s of warm-up, and adds to the row above.
@@ -90,3 +90,64 @@ The one remaining episode lasts from 25 to 65 s, although the nodes then write o
 | No zero fill at all | A sync into reserved blocks writes [three times the bytes](log-write-path.md#file-preparation), and a log also grows while a replica is down |
 | Filling the whole log when a node is created | 23 GB before a dev cluster starts |
 | A low I/O priority for tables | Only some of the kernel's schedulers know priorities, and NVMe devices usually have none |
+
+## Reusing table files in OneLog
+
+The reuse of files had been rejected from the small program alone, and the default run of five minutes does not compact. So a prototype was timed in OneLog, with a replay budget that compacts from about 80 s on.
+It is `bench/engines/patches/reuse-table-files.patch`, for `87baa06`. **It is for benchmarks only: a node cannot restart**, because the tables' lengths are in memory.
+
+- An obsolete table's file enters a pool of at most 512 MiB, once it has no other link and no open descriptor. The staged name of an ingested table counts as a link.
+- A new table stays in memory until its sync, because its size selects the file: the smallest that fits and has at most four times its size, or else the next smaller one if that has half its size, or else a new one.
+- The file is renamed and overwritten in pieces of 256 KiB, padded to 4 KiB, and never truncated. `Stat` reports the table's length.
+
+**Direct I/O was not timed.** `TABLE_WRITES=direct` selects it, but it leaves each new table out of the page cache. On one copyset, from 120 to 280 s, the nodes then read 2.7 GB from the device while they wrote 3.4 GB of tables.
+Through the page cache they read 10 MB, in a run with a token TTL of 45 s instead of 2 minutes. The small programs never read their files, so they hid that cost. The runs below write through the page cache.
+
+    bench/run.sh --nodes 45 --shards 1500 --keys 10000000 --rate 250000 --warmup 120s --duration 140s -- --log-replay-budget 96MiB
+
+The runs are in their order, on one virtual machine with 32 vCPUs. All were verified, and none had an error or an election. "Median second" is the median of the seconds' p99. "Reused" is the share of table bytes that overwrote
+existing blocks. The stolen CPU time is that of the whole run, with its preload and warm-up. Each run flushed 79 MB/s, and rewrote 26 to 30 MB/s for expiry.
+
+| Run | Version | p50 / p99 / p99.9, ms | Median second, ms | Seconds above 20 / 50 ms | Reused | Compaction, MB/s | Stolen CPU time, s |
+|---|---|---|---|---|---|---|---|
+| 1 | `87baa06` | 6.0 / 28.5 / 77 | 18.6 | 57 / 4 | | 74 | 134 |
+| 2 | **Prototype** | 4.9 / 18.8 / 62 | 11.5 | 20 / 8 | 67% | 100 | 3 |
+| 3 | `87baa06` | 7.1 / 36.6 / 65 | 20.4 | 74 / 7 | | 95 | 4 |
+| 4 | **Prototype** | 4.9 / 12.7 / 21 | 11.6 | 6 / 0 | 68% | 104 | 3 |
+| 5 | `87baa06` | 30 / 197 / 358 | 109 | 140 / 140 | | 85 | 2,345 |
+| 6 | **Prototype** | 10.7 / 32.4 / 68 | 24.5 | 125 / 3 | 65% | 95 | 1,346 |
+
+Runs 5 and 6 show the host, not the code. Run 1 was disturbed too: it was already slow before its first compaction. **That leaves one undisturbed run of the parent, between two of the prototype.** Each has its own control,
+because almost no file is obsolete in the first minute. These are the ranges of the median second in intervals of 10 s:
+
+| Run | Version | Seconds 0 to 60, ms | Seconds 120 to 260, ms |
+|---|---|---|---|
+| 1 | `87baa06` | 12.4-21.3 | 13.2-28.5 |
+| 2 | **Prototype** | 7.5-15.6 | 8.3-20.2 |
+| 3 | `87baa06` | 8.0-11.1 | 16.3-31.8 |
+| 4 | **Prototype** | 7.4-12.8 | 9.2-16.7 |
+
+So the versions start alike, and once files are freed the prototype has **a median second of 11.5 instead of 20 ms, and a p99 of 13 to 19 instead of 37 ms**, although it compacts slightly more. Both figures are below those of every run
+of the parent. The p99.9 is not clearly better: run 2 still had stalls. The servers use the same CPU time, 69 to 70 µs per write. Device bytes per write rise by 8%, from 1,963 to 2,120-2,132, with 17,600 instead of 13,600 log syncs per second.
+
+The measurement has these limits:
+
+- It does not separate the overwriting from the prototype's other effects: almost no discards, and a compaction's pauses that fall before its writes instead of between them.
+- The small replay budget makes flushes about five times as frequent and as small as the default does, so it frees more files per second. The gain at the default is not measured, and neither is that on separate machines or on physical disks.
+- A third of the table bytes still went into new blocks. The data was still growing, and a compaction's output is usually larger than each file that it frees.
+- Even the best run misses the p99 of 10 ms.
+
+A production version would need the following:
+
+| Requirement | Why |
+|---|---|
+| Each table's length at `Open`, from the MANIFEST or from a checksummed trailer | Pebble compares the file's size with the MANIFEST, and finds the footer at the end of the file |
+| A new format version, with reuse only after the upgrade is final | An older release takes a longer file for a damaged store |
+| A durable rename before the first overwrite, and crash tests with stale content | A table's unwritten blocks then hold an old table's blocks, whose checksums are valid, so a lost write can go undetected |
+| A bound on the age of pooled files and of stale bytes behind a table's end | Deleted and expired values, and erased replicas, would otherwise stay on the disk indefinitely |
+| A pool that counts as free space, and is deleted when space is short | It must not cause a full disk |
+| Selection of the file by an estimated size, or buffers that are charged to the memory budget | The prototype holds whole tables in memory, outside any budget |
+
+**Decision: the earlier rejection is withdrawn, but the reuse is not adopted yet.** It about halved the p99 of a compacting cluster, but that rests on one undisturbed run of the parent,
+and it would change the disk format. It is worth its code if the gain repeats in three undisturbed pairs at the default replay budget, which needs runs of 20 minutes. Those should include a variant that pools files and never reuses them,
+because if avoiding the discards gives the gain, then paced deletion needs no new format.
