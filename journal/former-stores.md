@@ -9,7 +9,7 @@ The controller had adopted the empty stores. A store that the topology does not 
 The simulation reproduced it with three or five nodes of ten, and three of seven. Three or five of five, swapped at one moment, did not fail, because
 the metadata group has no majority then and adopts nothing. Five swapped in turn did: `recover` saw only the last store.
 
-The rule protected nothing in Raft. Store IDs and replica IDs are never reused, so a store that returns is a crashed replica that restarts.
+The rule seemed to protect nothing in Raft, which was [wrong for old copies](#old-copies-of-removed-replicas). Store IDs and replica IDs are never reused, so a store that returns is a crashed replica that restarts.
 It had two side effects that had to be kept: it fenced the replaced stores after a recovery, and it hid that peers remembered only one store per node.
 
 ## Options
@@ -24,7 +24,7 @@ Only the last was built.
 | The same, and fence every unnamed store whose topology predates a recovery | Ruins a store that was down during an unrelated recovery and replaced later |
 | **The descriptor lists its former stores** | The rule stays for every store that is not listed. `recover` adds the listed ones to the lost stores |
 
-**The list is pruned only at the next replacement,** of stores that every shard has removed. Pruning at once would mark them `damaged` just when
+**A store that every shard has removed is pruned only at the next replacement, or when it returns** while every shard has a leader. Pruning at once would mark them `damaged` just when
 all nodes of a shard were swapped in turn, and they are all that `recover` has. For the same reason a removed replica is now erased only while its shard has a leader.
 
 **At eight entries a new store waits.** A node that restarts without a volume draws a new ID each time, so evicting the oldest entry would evict the real store.
@@ -41,6 +41,29 @@ The evidence also worked in reverse. An old copy reached a freshly rebuilt peer 
 later declared the real directory old. Heartbeats now carry no position until the node has tried every peer. All flag bits were taken, so the offset
 is 0, which otherwise belongs to a log without any shard record.
 
+## Old copies of removed replicas
+
+A review found a wrong answer in the first version. It copied five disks, wrote a new value, replaced all five stores in turn, and started four nodes from
+the copies. They passed the comparison among themselves, answered with the old value and acknowledged a write. The fifth node had been rebuilt last, so it had
+no position of their stores, and its topology listed them as former stores. The old rule had rejected all four.
+
+| Option | Result |
+|---|---|
+| Prune a store once every shard has removed it | One leaderless shard keeps it listed for all others. `recover` also loses its only source after five swaps in turn |
+| A returned store asks the nodes for their memberships | Nobody answers if all nodes of the shard have returned, although other nodes know the replacement |
+| Revoke a replica in the topology before its removal | Built first. The planner's model failed after 846 schedules: a stale poll revoked a voter that had returned and that its shard needed by then |
+| **Revoke it after its removal, and promote no learner until then** | Only a committed removal is published, so a stale poll does no harm |
+
+Until the revocation, the shard has no voter that joined after the removal, and the voters that ran with the former store have its positions. The learner
+receives its snapshot meanwhile, so a repair waits at most one round of the controller.
+
+The topology holds each shard's valid replica IDs and its next replica ID, not a list per store. That needs no pruning, still applies when the store is taken
+back, and covers replicas that had moved away before the replacement. A cluster that has never replaced a store has no such entries.
+
+A peer of an earlier release keeps one position per node, so an empty start erases its evidence. Former stores are therefore listed only from format version 3.
+
+The first tests on ten nodes passed for the wrong reason: nodes outside the shard had positions of four of the five stores. They now rebuild every node.
+
 ## Results
 
 Ten real processes with 8 shards and 40 balances, on a shared host. Three and then five nodes of a copyset were swapped for 8 s, twice each.
@@ -54,4 +77,4 @@ The planner's model and the random simulation now swap directories too.
   the shard waits for them or for `recover`. No controller can tell that from three disks that fail.
 - A temporary store that joins takes over the machine's marker, so the real one compares its logs as after a reboot. If its shard has lost two other
   voters by then, it waits for `trust-disks`.
-- An old copy that reaches no witness and takes part is the node from then on.
+- An old copy that reaches no witness and takes part is the node from then on. That includes the copy of a former store that its shard has not removed.

@@ -139,7 +139,9 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 	recovery := &Recovery{Shards: []ShardRecovery{}, survey: survey, backup: backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
-		if planner.HasMajority(report.Membership, func(member *nodev1.Member) bool { return report.FindReplica(member) != nil }) {
+		if planner.HasMajority(report.Membership, func(member *nodev1.Member) bool {
+			return report.FindReplica(member) != nil && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
+		}) {
 			continue
 		}
 		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
@@ -147,7 +149,9 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 		}
 		shard := ShardRecovery{ShardID: shardID, NodeIDs: chooseNodes(survey, shardID), versionGap: VersionGap}
 		// The time covers a shard whose memberships have all been lost.
-		firstReplicaID := max(max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId())+membershipGap, uint64(time.Now().Unix()))
+		valid := survey.Topology.FindValidReplicas(shardID)
+		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId())
+		firstReplicaID := max(highestNumber+membershipGap, uint64(time.Now().Unix()))
 		switch {
 		case len(shard.NodeIDs) == 0:
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)

@@ -16,7 +16,6 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 func TestMain(m *testing.M) { devtest.RunMain(m) }
@@ -87,11 +86,12 @@ func TestController_RebuildsBadDiskOfMetadataLeader(t *testing.T) {
 	}
 }
 
-func TestController_RebuildsTwoWipedNodesAndReplacesTheReplicasOfTheirOldDisk(t *testing.T) {
+func TestController_RebuildsTwoWipedNodesAndRejectsTheirOldDisk(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{})
 	load := c.StartLoad()
 	directory, oldDisk := c.GetDataDirectory(2), filepath.Join(t.TempDir(), "old")
+	oldStoreID := getStoreID(t, c, 2)
 	c.WipeNode(1)
 	require.NoError(t, c.Kill(2))
 	require.NoError(t, os.Rename(directory, oldDisk))
@@ -104,12 +104,7 @@ func TestController_RebuildsTwoWipedNodesAndReplacesTheReplicasOfTheirOldDisk(t 
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(oldDisk, directory))
 	require.NoError(t, c.Restart(2))
-	c.WaitUntil("snapshots have replaced all removed replicas", func(status *cluster.Status) bool {
-		node, _ := c.GetNodeStatus(t.Context(), 2)
-		// The first membership has the replica IDs up to the replica count.
-		hasOldReplica := slices.ContainsFunc(node.GetReplicas(), func(replica *nodev1.ReplicaStatus) bool { return replica.ReplicaId <= uint64(status.ReplicaCount) })
-		return status.Healthy && len(node.GetReplicas()) == len(status.Shards) && !hasOldReplica && node.Counters["snapshots_installed"] >= uint64(len(status.Shards))
-	})
+	c.WaitUntil("the old store is replaced", func(status *cluster.Status) bool { return status.Healthy && getStoreID(t, c, 2) != oldStoreID })
 	load.Stop()
 }
 

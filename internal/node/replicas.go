@@ -75,6 +75,11 @@ func (s *store) applyPlacement(hosted *hostedReplica) {
 	hosted.SetPreferredNode(placement.NodeIds[0], placement.IsConcentrated)
 }
 
+// isRevoked reports whether a replica must stay inactive and answer no message. A recovery can still read it.
+func (w *worker) isRevoked(hosted *hostedReplica) bool {
+	return w.store.node.LoadTopology().IsRevoked(hosted.GetShard(), hosted.GetID())
+}
+
 func (w *worker) applyTopology() {
 	s := w.store
 	w.expectedShards = w.expectedShards[:0]
@@ -84,7 +89,10 @@ func (w *worker) applyTopology() {
 		}
 	}
 	for _, hosted := range w.replicas {
-		s.applyPlacement(hosted)
+		if s.applyPlacement(hosted); hosted.IsActive() && w.isRevoked(hosted) {
+			hosted.Deactivate()
+			w.markDirty(hosted)
+		}
 	}
 }
 
@@ -98,7 +106,7 @@ func (w *worker) activateReplicas() (anyPending bool) {
 	}
 	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.hasQueriedTopologies() && w.store.ctx.Err() == nil
 	for _, hosted := range w.replicas {
-		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended {
+		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended || w.isRevoked(hosted) {
 			continue
 		}
 		if attemptedAll && hosted.CanActivate(isVerified) {

@@ -298,7 +298,7 @@ func (w *worker) handleFrame(received frame) {
 		}
 		hosted := w.shards[shard]
 		switch {
-		case hosted != nil && hosted.GetID() == m.To:
+		case hosted != nil && hosted.GetID() == m.To && (hosted.IsActive() || !w.isRevoked(hosted)):
 			// Processing at once finds the replica's state still in the CPU cache.
 			if hosted.HandleMessage(source, m); hosted.HasOutput() {
 				w.processReplica(hosted)

@@ -83,7 +83,7 @@ func (p *Peer) buildHello() hello {
 	config := &p.transport.config
 	return hello{
 		clusterID: config.ClusterID, fromNodeID: uint64(config.NodeID), toNodeID: uint64(p.nodeID),
-		storeID: config.StoreID, position: config.Log.GetPosition(), seen: p.findSighting(p.registeredStoreID.Load()),
+		storeID: config.StoreID, position: config.Log.GetPosition(), seen: p.chooseSighting(),
 	}
 }
 

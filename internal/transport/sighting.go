@@ -42,6 +42,18 @@ func (p *Peer) findSighting(storeID uint64) sighting {
 	return sighting{}
 }
 
+// chooseSighting returns the sighting of the store that last answered, or else the latest one. A called
+// node takes the zero value as proof that the caller has no sighting of it.
+func (p *Peer) chooseSighting() sighting {
+	seen := p.findSighting(p.registeredStoreID.Load())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if seen.storeID == 0 && len(p.sightings) > 0 {
+		return p.sightings[len(p.sightings)-1]
+	}
+	return seen
+}
+
 // recordSighting requires the mutex.
 func (p *Peer) recordSighting(seen sighting) {
 	last := len(p.sightings) - 1

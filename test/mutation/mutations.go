@@ -296,6 +296,21 @@ var mutations = append([]mutation{
 		tests:        []testName{{"internal/backup", "TestRecover_FencesLostNodesThatReachOneSurvivor"}},
 	},
 	{
+		name:         "revoked_replica_activates",
+		replacements: []replacement{{"internal/node/replicas.go", "IsRevoked(hosted.GetShard(), hosted.GetID())", "IsRevoked(hosted.GetShard(), 1<<63)"}},
+		tests:        []testName{nameSimulationTest("TestFormerStores_GiveNoAnswerFromOldCopiesAfterTheirRemoval")},
+	},
+	{
+		name:         "revoked_replica_stays_active",
+		replacements: []replacement{{"internal/node/replicas.go", "hosted.IsActive() && w.isRevoked(hosted)", "false"}},
+		tests:        []testName{nameSimulationTest("TestFormerStores_StopServingWhenTheyLearnOfTheirRemoval")},
+	},
+	{
+		name:         "promotion_before_revocation",
+		replacements: []replacement{{"internal/cluster/planner/shard.go", " && !p.awaitsRevocation(id)", ""}},
+		tests:        []testName{{"internal/cluster/planner", "TestPlanner_PromotesNoLearnerBeforeTheRevocation"}},
+	},
+	{
 		name:         "no_fence_after_pause",
 		replacements: []replacement{{"internal/node/fence.go", "if hosted.IsActive() {", "if false {"}},
 		tests:        []testName{pauseFenceTest},

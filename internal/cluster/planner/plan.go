@@ -30,6 +30,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	descriptors, hasChanged, needsRetarget := p.proposeNodes(now)
 	formatVersion, reservedVersion := p.proposeFormatVersions()
 	hasChanged = hasChanged || formatVersion > format.GetVersion(p.plan.Topology) || reservedVersion > format.GetReservedVersion(p.plan.Topology)
+	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
 	var finished []uint32
 	if !now.Before(p.nextPublishTime) {
 		for id, target := range p.plan.Targets {
@@ -51,6 +52,9 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	plan.Topology.Version++
 	plan.Topology.Nodes = descriptors
 	plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = formatVersion, reservedVersion
+	if hasFormerStores(descriptors) {
+		plan.Topology.ValidReplicas = p.proposeValidReplicas()
+	}
 	if balanced != nil {
 		plan.Topology.Shards = balanced
 	}

@@ -87,6 +87,7 @@ type Planner struct {
 	round           uint64
 	nextFullRound   uint64
 	nextPublishTime time.Time
+	hasFormerStores bool
 }
 
 // New returns a planner that knows no node's status yet.
@@ -162,7 +163,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 		}
 		node.descriptor, nodes[descriptor.Id] = descriptor, node
 	}
-	p.plan, p.nodes = plan, nodes
+	p.plan, p.nodes, p.hasFormerStores = plan, nodes, hasFormerStores(plan.Topology.Nodes)
 	p.updateCopysets(now)
 }
 

@@ -198,6 +198,59 @@ func TestPlanner_KeepsTheStoresOfALeaderlessShardThroughManyEmptyStarts(t *testi
 	}
 }
 
+// Two nodes are down, so the empty start of a third leaves only some of its shards with a majority.
+func TestPlanner_RevokesAFormerStoreOnlyInShardsThatHaveRemovedIt(t *testing.T) {
+	m := newModel(t, 7, 20, 5)
+	planner, placements := m.startPlanner(), m.plan.Topology.Shards
+	isOutsideMetadata := func(nodeID uint32) bool { return !slices.Contains(placements[0].NodeIds, nodeID) }
+	leaderless := placements[slices.IndexFunc(placements, func(placed *nodev1.Placement) bool { return slices.ContainsFunc(placed.NodeIds, isOutsideMetadata) })].NodeIds
+	inside := slices.DeleteFunc(slices.Clone(leaderless), isOutsideMetadata)
+	swappedID, downIDs := inside[0], []uint32{inside[1], leaderless[slices.IndexFunc(leaderless, isOutsideMetadata)]}
+	original := m.nodes[swappedID]
+	m.nodes[downIDs[0]].isDown, m.nodes[downIDs[1]].isDown = true, true
+	m.swapDirectory(swappedID)
+	m.runRound(planner, 20)
+	m.runRound(planner, 20)
+	m.swapDirectory(swappedID)
+	revokedCounts := map[bool]int{}
+	for id, replica := range original.replicas {
+		nodeIDs := placements[id].NodeIds
+		hadMajority := !slices.Contains(nodeIDs, downIDs[0]) || !slices.Contains(nodeIDs, downIDs[1])
+		require.Equal(t, hadMajority, m.plan.Topology.IsRevoked(id, replica.id), "shard %d", id)
+		revokedCounts[hadMajority]++
+	}
+	require.Len(t, revokedCounts, 2)
+
+	m.runRound(planner, 20)
+	m.nodes[downIDs[0]].isDown, m.nodes[downIDs[1]].isDown = false, false
+	m.runUntilConverged(planner, 2*fullPollRounds)
+	require.Same(t, original, m.nodes[swappedID])
+}
+
+// The new store has joined before the removals, so a round could also add and promote its replicas.
+func TestPlanner_PromotesNoLearnerBeforeTheRevocation(t *testing.T) {
+	m := newModel(t, 5, 4, 5)
+	planner := m.startPlanner()
+	m.wipeNode(1)
+	m.finishPolls(planner, m.startPolls(planner))
+	m.joinNode(m.nodes[1], m.plan.Topology)
+	m.runRound(planner, 20)
+	require.Equal(t, len(m.shards), m.actionCounts[AddLearner])
+	require.Zero(t, m.actionCounts[Promote])
+	m.runRound(planner, 20)
+	require.Equal(t, len(m.shards), m.actionCounts[Promote])
+}
+
+// A peer of an earlier release forgets the position of a former store.
+func TestPlanner_ListsNoFormerStoreBeforeFormatVersion3(t *testing.T) {
+	m := newModel(t, 5, 4, 5)
+	m.plan.Topology.FormatVersion = formerStoreFormatVersion - 1
+	planner := m.startPlanner()
+	m.wipeNode(1)
+	m.runUntilConverged(planner, 2*fullPollRounds)
+	require.Empty(t, FindNode(m.plan.Topology, 1).FormerStoreIds)
+}
+
 func TestPlanner_ReplacesDeadNodeAfterDelayAndUsesItAgain(t *testing.T) {
 	m := newModel(t, 10, 40, 5)
 	planner := m.startPlanner()

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -120,6 +121,11 @@ func (p *Planner) keepsQuorum(id uint32, removed *nodev1.Member) bool {
 	return !removed.IsPlaceholder() && format.GetSupportedVersion(p.nodes[shard.leaderID].status) >= placeholderFormatVersion
 }
 
+// getDesiredNodes returns a shard's target, or else its published placement.
+func (p *Planner) getDesiredNodes(id uint32) []uint32 {
+	return cmp.Or(p.plan.Targets[id], p.plan.Topology.Shards[id]).NodeIds
+}
+
 // planShard returns the next step of one shard: erase removed replicas, remove
 // gone members, promote, add, and only then remove healthy voters.
 //
@@ -144,11 +150,7 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		isLeaderOutdated := id == keyspace.MetadataShard && leader.topologyVersion < p.plan.Topology.Version
 		return Action{Kind: kind, Recipient: leader.descriptor, NodeID: nodeID}, kind != RemoveMember || !isLeaderOutdated
 	}
-	published := p.plan.Topology.Shards[id].NodeIds
-	desired := published
-	if target := p.plan.Targets[id]; target != nil {
-		desired = target.NodeIds
-	}
+	published, desired := p.plan.Topology.Shards[id].NodeIds, p.getDesiredNodes(id)
 	members := shard.membership.GetMembers()
 	for _, member := range members {
 		if (p.isGone(shard, member) || member.Learner && !slices.Contains(desired, member.NodeId)) && p.keepsQuorum(id, member) {
@@ -156,7 +158,7 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		}
 	}
 	for _, member := range members {
-		if member.Learner && p.nodes[member.NodeId].isActive() {
+		if member.Learner && p.nodes[member.NodeId].isActive() && !p.awaitsRevocation(id) {
 			return ask(Promote, member.NodeId)
 		}
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -12,6 +13,9 @@ import (
 
 // maxFormerStoreCount bounds NodeDescriptor.FormerStoreIds. At the bound a new store waits for its adoption.
 const maxFormerStoreCount = 8
+
+// formerStoreFormatVersion identifies the first release that obeys revocations, and keeps a position for each former store.
+const formerStoreFormatVersion = 3
 
 // hasReturned reports whether status, which may be nil, comes from a former store that may serve again.
 func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
@@ -47,7 +51,15 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 	if !node.isCurrent || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
 		return
 	}
-	if reported.StoreId != next.StoreId {
+	switch {
+	case reported.StoreId == next.StoreId:
+	case format.GetVersion(p.plan.Topology) < formerStoreFormatVersion:
+		next.StoreId = reported.StoreId
+	case !isNewStore && p.isRemovedEverywhere(next.Id, reported.StoreId):
+		// Neither a shard nor a recovery needs the returned store, so it is rejected as an old disk.
+		next.FormerStoreIds = slices.DeleteFunc(next.FormerStoreIds, func(storeID uint64) bool { return storeID == reported.StoreId })
+		return
+	default:
 		needed := slices.DeleteFunc(slices.Clone(next.FormerStoreIds), func(storeID uint64) bool {
 			return storeID == reported.StoreId || p.isRemovedEverywhere(next.Id, storeID)
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,18 +158,110 @@ func TestFormerStores_AreNotOutdatedByACopyThatAWitnessRejects(t *testing.T) {
 		original := s.swapDisks(mountedDisks{target: oldCopy})
 		time.Sleep(transport.ResponseTimeout / 2)
 		s.healNetwork()
-		target.waitUntilRebuilt(storeID)
+		target.waitUntilRejected("saw log position")
 		s.swapDisks(original)
 		s.waitUntilHealthy()
 		require.Equal(s.t, storeID, target.requireStatus().Node.StoreId)
 	})
 }
 
+// replaceStoresInTurn rebuilds every node from an empty directory, so that none has a position of the first stores of machines.
+// It returns copies of those from before the last write of key, whose value is "new".
+func (s *simulation) replaceStoresInTurn(key []byte, machines []*simNode) (copies mountedDisks) {
+	s.stopWorkload()
+	s.applyRequest(newPut(key, "old"))
+	time.Sleep(time.Second)
+	copies = mountedDisks{}
+	for _, machine := range machines {
+		copies[machine] = machine.getDisk().Clone()
+	}
+	s.applyRequest(newPut(key, "new"))
+	for _, machine := range slices.Concat(machines, s.getOtherNodes(machines...)) {
+		storeID := machine.requireStatus().Node.StoreId
+		s.swapDisks(createEmptyDisks(machine))
+		machine.waitUntilRebuilt(storeID)
+	}
+	return copies
+}
+
+// The copies are a majority of the first membership.
+func TestFormerStores_GiveNoAnswerFromOldCopiesAfterTheirRemoval(t *testing.T) {
+	for name, shape := range map[string]struct{ nodeCount, copyCount, metadataCount int }{
+		"three_of_five": {5, 3, 5}, "four_of_five": {5, 4, 5}, "four_of_ten": {10, 4, 0},
+		// Only nodes without a replica of the shard know the later topology.
+		"five_of_ten": {10, 5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newFleetOptions(shape.nodeCount), func(s *simulation, _ *simNode, _ []*simNode) {
+				shard, machines := s.selectReplicaNodes(5, shape.metadataCount)
+				key := s.getKey(shard, "key")
+				copies := s.replaceStoresInTurn(key, machines)
+				for _, machine := range machines[shape.copyCount:] {
+					delete(copies, machine)
+				}
+				current := s.swapDisks(copies)
+				time.Sleep(unmountedDuration)
+				s.requireRefusal(key, s.nodes...)
+				s.swapDisks(current)
+				require.Equal(s.t, "new", s.readValue(key))
+				s.waitUntilHealthy()
+			})
+		})
+	}
+}
+
+// The copies have elected a leader by the time that they reach a node with the later topology.
+func TestFormerStores_StopServingWhenTheyLearnOfTheirRemoval(t *testing.T) {
+	runScenario(t, newFleetOptions(5), func(s *simulation, _ *simNode, _ []*simNode) {
+		key, machines := s.getKey(testedShard, "key"), s.nodes[:4]
+		copies := s.replaceStoresInTurn(key, machines)
+		s.crashNodes(simdisk.ProcessCrash, machines...)
+		s.monitor.forgetLeaders()
+		s.fabric.Partition(getHosts(machines...), getHosts(s.nodes[4]))
+		current := s.swapDisks(copies)
+		s.applyOnAny(newGet(key, linearizable), machines...)
+		s.healNetwork()
+		time.Sleep(unmountedDuration)
+		s.requireRefusal(key, s.nodes...)
+		s.monitor.forgetLeaders()
+		s.swapDisks(current)
+		require.Equal(s.t, "new", s.readValue(key))
+		s.waitUntilHealthy()
+	})
+}
+
+func TestFormerStores_AreRejectedWhenEveryShardRunsWithoutThem(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+		target := followers[0]
+		storeID := target.requireStatus().Node.StoreId
+		original := s.swapDisks(createEmptyDisks(target))
+		target.waitUntilRebuilt(storeID)
+		s.swapDisks(original)
+		target.waitUntilRejected("was replaced by store")
+		target.waitUntilRebuilt(storeID)
+	})
+}
+
+func (n *simNode) waitUntilRejected(expectedProblem string) {
+	n.simulation.t.Helper()
+	n.simulation.waitUntil(rejoinLimit, n.host+" to be damaged", func() error {
+		if status := n.requireStatus(); status.State != nodev1.NodeStatus_STATE_DAMAGED || !strings.Contains(status.Problem, expectedProblem) {
+			return fmt.Errorf("state %v, problem %q, expected problem %q", status.State, status.Problem, expectedProblem)
+		}
+		return nil
+	})
+}
+
+// forgetLeaders precedes a second history of a shard, which repeats terms.
+func (m *monitor) forgetLeaders() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.leaders)
+}
+
 // recoverFromReplicas requires that every recovered data shard has a surviving replica.
 func (s *simulation) recoverFromReplicas() {
-	s.monitor.mutex.Lock()
-	clear(s.monitor.leaders) // A recovered shard repeats terms.
-	s.monitor.mutex.Unlock()
+	s.monitor.forgetLeaders()
 	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
 		recovery, err := backup.Recover(ctx, admin, backup.RecoveryOptions{}, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
 		require.NoError(s.t, err)
@@ -201,6 +294,19 @@ func TestRecover_UsesTheReplicasOfFormerStores(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The copies are all the voters of the membership that they report.
+func TestRecover_UsesRevokedReplicas(t *testing.T) {
+	runScenario(t, newFleetOptions(10), func(s *simulation, _ *simNode, _ []*simNode) {
+		shard, machines := s.selectReplicaNodes(5, 0)
+		key := s.getKey(shard, "key")
+		s.swapDisks(s.replaceStoresInTurn(key, machines))
+		time.Sleep(unmountedDuration)
+		s.recoverFromReplicas()
+		require.Equal(s.t, "old", s.readValue(key))
+		s.waitUntilHealthy()
+	})
 }
 
 // The original stores are a majority of the membership that the recovery has replaced.
