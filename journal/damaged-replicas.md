@@ -44,6 +44,7 @@ Blocking the failed compaction, so that Pebble picks others, was rejected: it wo
   sparse. It now looks up each key that any table lists in the range, and keeps the readable ones.
 - A replica that was not loaded had no flushed index, so its whole retained log counted as unflushed: 2.2 MB against a budget of 0.5 MB in one random schedule of 100.
   The log now infers the index from what it has not moved aside.
+- A member without a replica counted as an intact source, so four replicas with different damage never repaired each other after the fifth had lost its disk.
 - A refusal for one key made the Go client forget the shard's leader, and a damaged probe key would have hidden that leader from every client.
 
 ## Not confined
@@ -62,3 +63,6 @@ followed. One run each. No write failed, no membership changed, and both command
 | 8 | 5 to 7 | 85 to 114 MB | 7.6 s; the slowest write took 89 ms |
 
 With eight flips some sources were damaged too, and their partial transfers count as received.
+
+With the same record damaged on all five nodes, `verify` reported that shard as incomplete and the other 16 as consistent. The load never read the block, and had no error.
+In two other runs the leader still had the block in its cache, and the other four were repaired from it.

@@ -152,12 +152,12 @@ func (r *repair) selectTarget(w *worker) error {
 }
 
 // readSources fills the installer. Each source continues after the last key of the previous one.
-// Damaged sources, the local replica included, are read only if no connected one is intact.
+// Damaged sources, the local replica included, are read only if every connected one is damaged, absent or behind.
 func (r *repair) readSources(ctx context.Context) error {
 	rand.Shuffle(len(r.sources), func(i, j int) { r.sources[i], r.sources[j] = r.sources[j], r.sources[i] })
 	for allowsDamage := false; ; allowsDamage = true {
 		failures := []error{fmt.Errorf("no replica of shard %d has sent all records", r.shard)}
-		startKey, areAllDamaged := bytes.Clone(r.installer.GetLastKey()), true
+		startKey, hasIntactSource := bytes.Clone(r.installer.GetLastKey()), false
 		for _, source := range r.sources {
 			if source.NodeId != r.store.identity.NodeId && !r.store.isConnected(source.NodeId) {
 				continue
@@ -167,9 +167,10 @@ func (r *repair) readSources(ctx context.Context) error {
 				return nil
 			}
 			failures = append(failures, fmt.Errorf("node %d: %w", source.NodeId, err))
-			areAllDamaged = areAllDamaged && status.Code(err) == codes.DataLoss
+			code := status.Code(err)
+			hasIntactSource = hasIntactSource || code != codes.DataLoss && code != codes.FailedPrecondition
 		}
-		if !allowsDamage && !areAllDamaged || allowsDamage && bytes.Equal(startKey, r.installer.GetLastKey()) {
+		if !allowsDamage && hasIntactSource || allowsDamage && bytes.Equal(startKey, r.installer.GetLastKey()) {
 			return errors.Join(failures...)
 		}
 	}
@@ -195,9 +196,14 @@ func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDa
 		peer := &nodev1.Member{NodeId: source.NodeId, StoreId: s.transport.GetPeer(source.NodeId).GetLiveStoreID()}
 		s.startJob(func() { s.abortOnPeerLoss(ctx, abort, peer) })
 	}
-	lastKey := bytes.Clone(r.installer.GetLastKey())
-	chunks, err := nodev1.NewNodeClient(connection).ReadReplica(ctx, &nodev1.ReplicaRequest{
-		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: source.ReplicaId, Index: r.minIndex,
+	client, replicaID, lastKey := nodev1.NewNodeClient(connection), source.ReplicaId, bytes.Clone(r.installer.GetLastKey())
+	if replicaID == 0 {
+		if replicaID, err = fetchReplicaID(ctx, client, r.shard); err != nil {
+			return err
+		}
+	}
+	chunks, err := client.ReadReplica(ctx, &nodev1.ReplicaRequest{
+		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: replicaID, Index: r.minIndex,
 		Repair: &nodev1.Repair{LastKey: lastKey, AllowsDamage: allowsDamage},
 	})
 	if err != nil {
@@ -214,6 +220,19 @@ func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDa
 		return r.installer.Add(key, record)
 	})
 	return err
+}
+
+// fetchReplicaID returns the ID of a node's replica of shard, or 0 if it has none.
+func fetchReplicaID(ctx context.Context, client nodev1.NodeClient, shard uint32) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	nodeStatus, err := client.GetStatus(ctx, &nodev1.GetStatusRequest{})
+	for _, replica := range nodeStatus.GetReplicas() {
+		if replica.ShardId == shard {
+			return replica.ReplicaId, nil
+		}
+	}
+	return 0, err
 }
 
 // acceptState requires the local replica among the members. After recover, a shard has another history and other replicas.

@@ -130,8 +130,7 @@ func (s *store) writeSnapshot(ctx context.Context, shard uint32, captureState ca
 
 // checkSource refuses a request for another replica. After recover, a newer one may have another history.
 func (s *store) checkSource(request *nodev1.ReplicaRequest, hosted *hostedReplica) error {
-	selectsAny := request.Repair != nil && request.ReplicaId == 0
-	if request.ClusterId != s.identity.ClusterId || request.ReplicaId != hosted.GetID() && !selectsAny {
+	if request.ClusterId != s.identity.ClusterId || request.ReplicaId != hosted.GetID() {
 		return fmt.Errorf("%w: shard %d has replica %d of cluster %016x here, expected replica %d of cluster %016x",
 			consensus.ErrRefused, request.ShardId, hosted.GetID(), s.identity.ClusterId, request.ReplicaId, request.ClusterId)
 	}
@@ -146,7 +145,7 @@ func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, 
 	if request.Repair != nil {
 		// A replica that is being repaired may throttle. With one per intact source, those are a minority.
 		if _, isSource := s.snapshots.repairSources.LoadOrStore(request.ShardId, true); isSource {
-			return fmt.Errorf("%w: the replica of shard %d is the source of another repair", consensus.ErrRefused, request.ShardId)
+			return fmt.Errorf("the replica of shard %d is the source of another repair", request.ShardId)
 		}
 		defer s.snapshots.repairSources.Delete(request.ShardId)
 	}

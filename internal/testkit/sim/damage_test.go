@@ -22,7 +22,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// No test of this file reserves damage, so the monitor reports any store that is replaced.
+// A flipped bit of this file reserves no damage, so the monitor reports any store that is replaced for it.
 
 const (
 	repairCounter = "replicas_repaired"
@@ -160,13 +160,13 @@ func (s *simulation) scrubUntilRepaired() {
 	s.waitUntil(recoveryTimeout, "checksums of all replicas", s.compareReplicas)
 }
 
-// scrubShard makes every running replica read all its records.
-func (s *simulation) scrubShard(shard uint32) {
+// scrubTestedShard makes every running replica read all its records.
+func (s *simulation) scrubTestedShard() {
 	s.t.Helper()
 	s.waitUntil(recoveryTimeout, "the start of a checksum", func() (err error) {
 		for _, machine := range s.nodes {
 			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
-			_, err = machine.getService().StartChecksum(ctx, &nodev1.ShardRequest{ShardId: shard})
+			_, err = machine.getService().StartChecksum(ctx, &nodev1.ShardRequest{ShardId: testedShard})
 			if cancel(); err == nil {
 				break
 			}
@@ -175,10 +175,11 @@ func (s *simulation) scrubShard(shard uint32) {
 	})
 }
 
-func (n *simNode) waitUntilDamaged(shard uint32) (damage string) {
+// waitUntilDamaged waits for the replica of testedShard.
+func (n *simNode) waitUntilDamaged() (damage string) {
 	n.simulation.t.Helper()
 	n.simulation.waitUntil(recoveryTimeout, "a damaged replica on "+n.host, func() error {
-		replica := findReplica(n.requireStatus(), shard)
+		replica := findReplica(n.requireStatus(), testedShard)
 		if damage = replica.GetDamage(); damage == "" {
 			return fmt.Errorf("the replica is %v", replica)
 		}
@@ -229,9 +230,9 @@ func TestDamagedReplicas_CountTowardTheMajorityAndServeNoRead(t *testing.T) {
 		s.waitUntilBalanced()
 		s.crashNodes(simdisk.ProcessCrash, followers[2:]...)
 		s.requireRecords(records)
-		s.scrubShard(testedShard)
+		s.scrubTestedShard()
 		for _, machine := range damaged {
-			machine.waitUntilDamaged(testedShard)
+			machine.waitUntilDamaged()
 		}
 		stopProbes := s.startProbes(testedShard)
 		for range 10 {
@@ -247,7 +248,7 @@ func TestDamagedReplicas_CountTowardTheMajorityAndServeNoRead(t *testing.T) {
 		// The mark survives a restart, without another read.
 		leader.crashProcess(simdisk.ProcessCrash)
 		leader.startProcess()
-		leader.waitUntilDamaged(testedShard)
+		leader.waitUntilDamaged()
 	})
 }
 
@@ -285,18 +286,38 @@ func TestUnreadableState_OfFourReplicasIsRepairedWithoutALeader(t *testing.T) {
 }
 
 func TestBitFlips_InDifferentRecordsOfAllReplicasAreRepairedFromEachOther(t *testing.T) {
-	runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
-		records := s.storeRecords(testedShard)
-		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
-		for index, machine := range s.nodes {
-			machine.flipBitInValue(isTableFile, records[2+2*index].value)
-		}
-		s.startNodes()
-		stopProbes := s.startProbes(testedShard)
-		s.scrubUntilRepaired()
-		stopProbes()
-		s.requireRecords(records)
-	})
+	for name, losesDisk := range map[string]bool{"five_damaged": false, "four_damaged_and_one_lost": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+				records := s.storeRecords(testedShard)
+				s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+				for index, machine := range s.nodes {
+					machine.flipBitInValue(isTableFile, records[2+2*index].value)
+				}
+				damaged := s.nodes
+				if losesDisk {
+					damaged = s.getOtherNodes(followers[0])
+					s.monitor.allowDamage(followers[0])
+					followers[0].loseDisk()
+				}
+				// No repair ends before each replica knows of its damage, and the new store is a member.
+				for _, machine := range damaged {
+					machine.setInterceptor(failInstallations)
+				}
+				s.startNodes()
+				s.scrubTestedShard()
+				for _, machine := range damaged {
+					machine.waitUntilDamaged()
+				}
+				time.Sleep(5 * time.Second)
+				s.healAll()
+				stopProbes := s.startProbes(testedShard)
+				s.scrubUntilRepaired()
+				stopProbes()
+				s.requireRecords(records)
+			})
+		})
+	}
 }
 
 func TestBitFlips_InOneRecordOfAllReplicasRefuseOnlyItsBlock(t *testing.T) {
@@ -322,9 +343,9 @@ func TestBitFlips_InOneRecordOfAllReplicasRefuseOnlyItsBlock(t *testing.T) {
 		failure := s.sendThroughClient(newGet(lost.key, linearizable), 10*time.Second).Error
 		require.Equal(s.t, request.ReasonReadFailed, failure.GetReason(), "error %v", failure)
 		require.Contains(s.t, failure.Message, fmt.Sprintf("%q", lost.key))
-		s.scrubShard(testedShard)
+		s.scrubTestedShard()
 		for _, machine := range s.nodes {
-			require.Contains(s.t, machine.waitUntilDamaged(testedShard), "fails a checksum")
+			require.Contains(s.t, machine.waitUntilDamaged(), "fails a checksum")
 			machine.waitUntilReady()
 		}
 		s.applyOnAny(&onelogv1.Request{ProbeShardId: testedShard}, s.nodes...)
@@ -409,7 +430,7 @@ func TestRepair_KeepsTheWritesDuringItsTransferThroughAPowerLoss(t *testing.T) {
 			<-resume
 			return nil
 		})
-		s.scrubShard(testedShard)
+		s.scrubTestedShard()
 		s.waitForEvent(isInstalling, "a repair")
 		for index := range storedKeyCount {
 			records = append(records, s.putRecord(testedShard, storedKeyCount+index))

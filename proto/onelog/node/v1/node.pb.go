@@ -2592,7 +2592,7 @@ func (x *ReplicaRequest) GetRepair() *Repair {
 	return nil
 }
 
-// Repair lets a replica_id of 0 select any replica. A replica is the source of one repair at a time.
+// Repair describes a read for a repair. While a replica is the source of one, another gets UNAVAILABLE.
 type Repair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source may omit the engine keys up to this one.
