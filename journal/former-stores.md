@@ -74,7 +74,10 @@ The planner's model and the random simulation now swap directories too.
 ## What still needs an operator
 
 - A shard that keeps its majority moves to the temporary stores. If a majority of its voters are temporary and vanish together, their writes are lost, and
-  the shard waits for them or for `recover`. No controller can tell that from three disks that fail.
+  the shard waits for them or for `recover`. No controller can tell that from three disks that fail. Empty starts 1 to 4 s apart ended like that in 11 of 15
+  rounds on real processes, and with much data only for the small metadata group. `status` now names those voters, and `trust-disks` refuses their shards.
+  Delaying the third removal was considered and not built. It would keep a shard short of a voter whenever disks are really replaced in turn, and
+  the third store would still return without its marker, to only two voters that can answer its comparison.
 - A temporary store that joins takes over the machine's marker, so the real one compares its logs as after a reboot. If its shard has lost two other
   voters by then, it waits for `trust-disks`.
 - An old copy that reaches no witness and takes part is the node from then on. That includes the copy of a former store that its shard has not removed.

@@ -92,6 +92,9 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	if printShardProblems(output, status.WaitingReplicas); len(status.WaitingReplicas) > 0 {
 		fmt.Fprintln(output, `Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`)
 	}
+	if printShardProblems(output, status.ReplacedVoters); len(status.ReplacedVoters) > 0 {
+		fmt.Fprintf(output, "These shards have no majority: %s.\n", replacedVoterAdvice)
+	}
 	table := newTable(output)
 	fmt.Fprintf(table, "\nFormat version:\t%s\n", describeFormatVersion(status))
 	fmt.Fprintf(table, "Shards without a leader:\t%s\n", formatIDs(status.LeaderlessShards))

@@ -10,6 +10,8 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 )
 
+const replacedVoterAdvice = `restart their nodes with the data directories that hold the voters, or see "onelog recover"`
+
 func init() { rootCommand.AddCommand(newTrustCommand()) }
 
 func newTrustCommand() *cobra.Command {
@@ -39,6 +41,9 @@ Without --accept-data-loss, the command only lists the waiting replicas.`,
 			}
 		}
 		survey := admin.TakeSurvey(command.Context())
+		if err := checkVotersArePresent(survey.ListReplacedVoters(shardIDs)); err != nil {
+			return err
+		}
 		waiting := survey.ListWaitingReplicas(shardIDs)
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
@@ -60,6 +65,19 @@ Without --accept-data-loss, the command only lists the waiting replicas.`,
 		return err
 	}
 	return command
+}
+
+// checkVotersArePresent returns an error for the shards to which trusted disks would give no majority.
+func checkVotersArePresent(replaced []cluster.ShardProblem) error {
+	if len(replaced) == 0 {
+		return nil
+	}
+	var shardIDs []uint32
+	for _, voter := range replaced {
+		shardIDs = append(shardIDs, voter.ShardID)
+	}
+	return fmt.Errorf(`nothing was changed: trusted disks give shards %s no majority, because the nodes that "onelog status" lists run with other data directories: %s; `+
+		"for other shards, name them as arguments", formatIDs(slices.Compact(shardIDs)), replacedVoterAdvice)
 }
 
 // printShardProblems prints one line for the shards that have one node and reason.

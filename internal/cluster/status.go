@@ -39,6 +39,8 @@ type Status struct {
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
 	// WaitingReplicas are in leaderless shards, and lack evidence that their disk is current.
 	WaitingReplicas []ShardProblem `json:"waiting_replicas"`
+	// ReplacedVoters leave their shards without a majority, because their nodes run with other data directories.
+	ReplacedVoters []ShardProblem `json:"replaced_voters"`
 	// DivergedReplicas have stopped, because their shard has committed two histories.
 	DivergedReplicas []ShardProblem `json:"diverged_replicas"`
 	// DamagedReplicas have failed a checksum, and are not repaired yet.
@@ -191,6 +193,7 @@ func (s *Survey) GetStatus() *Status {
 		Nodes:                 make([]NodeStatus, len(s.Topology.Nodes)),
 		LeaderlessShards:      []uint32{},
 		WaitingReplicas:       s.ListWaitingReplicas(nil),
+		ReplacedVoters:        s.ListReplacedVoters(nil),
 		DivergedReplicas:      s.listProblems((*nodev1.ReplicaStatus).GetDivergence),
 		DamagedReplicas:       s.listProblems((*nodev1.ReplicaStatus).GetDamage),
 		UnderReplicatedShards: []uint32{},

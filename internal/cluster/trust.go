@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -29,11 +30,46 @@ func (s *Survey) listProblems(getReason func(*nodev1.ReplicaStatus) string) []Sh
 }
 
 // ListWaitingReplicas returns the replicas that lack evidence of a current disk,
-// in the given shards or else in all. It omits shards that have a leader without them.
+// in the given shards or else in all. It omits shards that have a leader without them, or could have none with them.
 func (s *Survey) ListWaitingReplicas(shardIDs []uint32) []ShardProblem {
 	return slices.DeleteFunc(s.listProblems((*nodev1.ReplicaStatus).GetWaitReason), func(waiting ShardProblem) bool {
-		return s.Shards[waiting.ShardID].HasConfirmedLeader() || (len(shardIDs) > 0 && !slices.Contains(shardIDs, waiting.ShardID))
+		return s.Shards[waiting.ShardID].HasConfirmedLeader() || !isSelected(shardIDs, waiting.ShardID) || len(s.listReplacedVotersOf(waiting.ShardID)) > 0
 	})
+}
+
+func isSelected(shardIDs []uint32, shardID uint32) bool {
+	return len(shardIDs) == 0 || slices.Contains(shardIDs, shardID)
+}
+
+// ListReplacedVoters returns the voters whose nodes run with other data directories, if
+// they leave their shard without a majority. It covers the given shards, or else all.
+func (s *Survey) ListReplacedVoters(shardIDs []uint32) []ShardProblem {
+	problems := []ShardProblem{}
+	for id := range s.Shards {
+		if isSelected(shardIDs, uint32(id)) {
+			problems = append(problems, s.listReplacedVotersOf(uint32(id))...)
+		}
+	}
+	return problems
+}
+
+func (s *Survey) listReplacedVotersOf(shardID uint32) (problems []ShardProblem) {
+	if planner.HasMajority(s.Shards[shardID].Membership, func(voter *nodev1.Member) bool {
+		switch storeID := s.Statuses[voter.NodeId].GetNode().GetStoreId(); {
+		case voter.IsPlaceholder():
+		case storeID != 0 && storeID != voter.StoreId:
+			problems = append(problems, ShardProblem{shardID, voter.NodeId,
+				fmt.Sprintf("the voter is in another data directory, with store %016x; the node runs store %016x", voter.StoreId, storeID)})
+		case s.Topology.IsRevoked(shardID, voter.ReplicaId):
+			problems = append(problems, ShardProblem{shardID, voter.NodeId, fmt.Sprintf("the shard has removed the replica in store %016x", voter.StoreId)})
+		default:
+			return true
+		}
+		return false
+	}) {
+		return nil
+	}
+	return problems
 }
 
 // TrustDisks lets waiting replicas of a survey vote. If one of their disks is

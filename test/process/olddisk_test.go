@@ -75,6 +75,18 @@ func TestTrustDisks_ResumesTheShardAndLaterDivergenceStopsIt(t *testing.T) {
 	require.Contains(t, c.RequireFailure("1 shards are divergent", "verify", "1"), "its replicas have diverged")
 }
 
+func TestTrustDisks_RefusesShardsWhoseVotersAreInOtherDirectories(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.applyToNodes(c.Kill, 1, 2, 3)
+	for nodeID := uint32(1); nodeID <= 3; nodeID++ {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(nodeID)))
+	}
+	c.applyToNodes(c.Restart, 1, 2, 3)
+	waitForOutput(t, c.Cluster, "These shards have no majority: restart their nodes with the data directories", "status")
+	c.RequireFailure("give shards 0 1 no majority", "trust-disks", "--accept-data-loss")
+}
+
 // startCopies starts copies of stopped nodes at unused addresses, and returns their client addresses.
 func (c *testCluster) startCopies() (endpoints []string) {
 	// The nodes of a second cluster reserve the addresses.

@@ -296,6 +296,35 @@ func TestRecover_UsesTheReplicasOfFormerStores(t *testing.T) {
 	}
 }
 
+// Three nodes start without their volumes in turn, so the shards move to the temporary stores.
+func TestStatus_NamesTheVotersInOtherDirectories(t *testing.T) {
+	runScenario(t, newFleetOptions(5), func(s *simulation, _ *simNode, _ []*simNode) {
+		storeIDs, original := s.listStoreIDs(), mountedDisks{}
+		s.stopWorkload()
+		for index, machine := range s.nodes[:3] {
+			original[machine] = s.swapDisks(createEmptyDisks(machine))[machine]
+			machine.waitUntilRebuilt(storeIDs[index])
+		}
+		temporary := s.swapDisks(original)
+		time.Sleep(unmountedDuration)
+		status := s.requireClusterStatus()
+		require.Empty(s.t, status.WaitingReplicas)
+		require.Len(s.t, status.ReplacedVoters, 3*len(status.Shards))
+		for _, voter := range status.ReplacedVoters {
+			require.Contains(s.t, voter.Reason, fmt.Sprintf("the node runs store %016x", storeIDs[voter.NodeID-1]))
+		}
+		s.swapDisks(temporary)
+		s.waitUntilHealthy()
+		require.Empty(s.t, s.requireClusterStatus().ReplacedVoters)
+	})
+}
+
+func (s *simulation) requireClusterStatus() *cluster.Status {
+	status, err := cluster.CollectStatus(s.ctx, s.adminDialer.Dial, s.getEndpoints())
+	require.NoError(s.t, err)
+	return status
+}
+
 // The copies are all the voters of the membership that they report.
 func TestRecover_UsesRevokedReplicas(t *testing.T) {
 	runScenario(t, newFleetOptions(10), func(s *simulation, _ *simNode, _ []*simNode) {
@@ -303,6 +332,7 @@ func TestRecover_UsesRevokedReplicas(t *testing.T) {
 		key := s.getKey(shard, "key")
 		s.swapDisks(s.replaceStoresInTurn(key, machines))
 		time.Sleep(unmountedDuration)
+		require.Contains(s.t, s.requireClusterStatus().ReplacedVoters[0].Reason, "has removed the replica")
 		s.recoverFromReplicas()
 		require.Equal(s.t, "old", s.readValue(key))
 		s.waitUntilHealthy()
