@@ -1,9 +1,6 @@
 package kv
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"unsafe"
@@ -11,7 +8,6 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
-	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -195,68 +191,6 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 			fmt.Sprintf("the shard's sessions hold %d bytes, the limit is %d", e.state.sessions.size, maxSessionBytes))
 	}
 	return nil
-}
-
-// evaluateIdempotent keeps a fingerprint of the operations, and the response,
-// as the value of an expiring record.
-func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
-	index := len(task.Request.Operations)
-	fingerprint := computeFingerprint(task.Request.Operations, scratch)
-	for _, stored := range scratch.records[index:] {
-		if isRetained := stored.Version != 0 && !e.time.HasExpired(keyspace.KindIdempotency, stored); !isRetained {
-			continue
-		}
-		if encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:]); matches {
-			if response := decodeResponse(encoded); fitsOperations(response, index) {
-				return response
-			}
-		}
-		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH,
-			"the idempotency key was already used with other parameters")
-	}
-	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
-		return refusal
-	}
-	response := e.executeRequest(task, scratch)
-	expiresAt := max(e.getMeasuredTime()+request.GetRetentionMs(task.Request.Idempotency), e.time.ToRetention(max(task.Request.RetryDeadlineMs, e.time.Deadline)))
-	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1, ExpiresAt: expiresAt, Value: fingerprint[:]})
-	scratch.record = appendResponse(scratch.record, response)
-	if task.Request.Idempotency.StoreUnderAlternateKey {
-		index++
-	}
-	e.addRecord(task, index, scratch)
-	return response
-}
-
-// computeFingerprint is stored, so it uses its own encoding: protobuf's is not canonical.
-func computeFingerprint(operations []*onelogv1.Operation, scratch *Scratch) [fingerprintSize]byte {
-	data := scratch.response[:0]
-	for _, operation := range operations {
-		data = append(data, byte(operation.Type), byte(operation.Condition))
-		for _, field := range [...][]byte{operation.Key, operation.Value, operation.ExpectedValue} {
-			data = wire.AppendBytes(data, field)
-		}
-		for _, field := range [...]uint64{operation.TtlMs, operation.ExpiresAtMs, operation.ExpectedVersion, uint64(operation.Delta)} {
-			data = binary.AppendUvarint(data, field)
-		}
-		// Only the conditions that have a list encode one, so other fingerprints stay valid.
-		if len(operation.ExpectedVersions) > 0 {
-			data = binary.AppendUvarint(data, uint64(len(operation.ExpectedVersions)))
-			for _, version := range operation.ExpectedVersions {
-				data = binary.AppendUvarint(data, version)
-			}
-		}
-		for _, bound := range [...]*int64{operation.Min, operation.Max} {
-			if bound == nil {
-				data = append(data, 0)
-			} else {
-				data = binary.AppendVarint(append(data, 1), *bound)
-			}
-		}
-	}
-	scratch.response = data
-	digest := sha256.Sum256(data)
-	return [fingerprintSize]byte(digest[:])
 }
 
 func appendResponse(buffer []byte, response *onelogv1.Response) []byte {

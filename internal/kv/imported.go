@@ -28,17 +28,21 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	if isResult {
 		kind, next.ExpiresAt = keyspace.KindIdempotency, e.convertRetention(next.ExpiresAt)
 	}
-	if e.time.HasExpired(kind, current) {
+	if e.time.HasExpired(kind, current) || isResult && !e.isRetained(current, e.time.GetRetention()) {
 		current = keyspace.Record{}
 	}
 	// A caller may already have seen an existing idempotency record.
 	isEqual := next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value)
 	switch {
-	case current.Version != 0 && (isResult || isEqual && imported.Version <= current.Version):
+	case current.Version != 0 && isResult:
+		response.Results[0].Version = 1
+		return response
+	case current.Version != 0 && isEqual && imported.Version <= current.Version:
 		response.Results[0].Version = current.Version
 		return response
 	case isResult:
-		next.Version = imported.Version
+		// The exported expiry includes the grace period.
+		next.Version = 1
 	default:
 		next.Version = e.assignImportedVersion(operation, current.Version, next.ExpiresAt)
 	}

@@ -102,8 +102,8 @@ func (e *Evaluator) checkSessionExpiry(identity *onelogv1.Session) *onelogv1.Res
 	return e.checkExpiry("session expires_at_ms", identity.ExpiresAtMs, identity.TimeEpoch, isRewound)
 }
 
-// checkRetryDeadline refuses an attempt that has found no idempotency record, if another attempt
-// of its call may have stored one that has expired. Such a record outlasts the retry deadline,
+// checkRetryDeadline refuses an attempt that has found no idempotency record, if one that counts
+// for its call may have expired. Such a record outlasts the retry deadline,
 // because only a rewind lets retention time gain on deadline time.
 func (e *Evaluator) checkRetryDeadline(message *onelogv1.Request) *onelogv1.Response {
 	if message.RetryDeadlineMs == 0 {

@@ -127,11 +127,11 @@ func TestRetryDeadline_AppliesACallAtMostOnceUnderAnyDelaysAndSteps(t *testing.T
 func TestRetryDeadline_RefusesAnAttemptFromBeforeARewindThatTimeHasPassed(t *testing.T) {
 	shard := newTimedShard(t)
 	call := buildIncrement(0, 0, 0)
-	call.Session, call.Idempotency, call.RetryDeadlineMs = nil, &onelogv1.Idempotency{Key: []byte("call"), RetentionMs: 1}, shard.now+5000
+	call.Session, call.Idempotency, call.RetryDeadlineMs = nil, &onelogv1.Idempotency{Key: []byte("call"), RetentionMs: 1}, shard.now+30_000
 	require.Nil(t, shard.executeRequest(call).Error)
 	shard.applyAll()
-	shard.stepClock(-20_000)
-	for _, waitMs := range []uint64{0, 21_000} {
+	shard.stepClock(-40_000)
+	for _, waitMs := range []uint64{0, 41_000} {
 		shard.now += waitMs
 		shard.executeRequest(buildPut("time", nil, 0))
 		shard.applyAll()

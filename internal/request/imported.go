@@ -60,6 +60,8 @@ func validateImportPosition(request *onelogv1.Request) *onelogv1.Error {
 	switch position := request.ImportPosition; {
 	case !isUnconditionalPut(request):
 		return NewInvalidError("import_position applies only to a request with one unconditional put and no idempotency")
+	case position.EndsImport && (request.Operations[0].Imported != nil || len(request.Operations[0].Value) > 0):
+		return NewInvalidError("ends_import excludes imported and a value")
 	case position.ImportId == 0:
 		return NewInvalidError("import_position requires a nonzero import_id")
 	case position.Index >= MaxImportBatchSize:

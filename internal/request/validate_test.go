@@ -41,6 +41,9 @@ func TestValidate_RefusesFieldsThatDoNotFit(t *testing.T) {
 		"import_position index 2048": func(r *onelogv1.Request, _ *onelogv1.Operation) {
 			r.ImportPosition = &onelogv1.ImportPosition{ImportId: 1, Index: request.MaxImportBatchSize}
 		},
+		"ends_import excludes": func(r *onelogv1.Request, o *onelogv1.Operation) {
+			r.ImportPosition, o.Imported = &onelogv1.ImportPosition{ImportId: 1, EndsImport: true}, &onelogv1.Imported{Version: 1}
+		},
 		"only to a put":             func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type, o.TtlMs = request.Delete, 1 },
 		"only to an increment":      func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Delta = 1 },
 		"expires_at_ms exclude":     func(_ *onelogv1.Request, o *onelogv1.Operation) { o.TtlMs, o.ExpiresAtMs = 1, 1 },

@@ -20,17 +20,17 @@ func (s *shard) newSession(c *call, clusterStartMs int64) *onelogv1.Session {
 }
 
 // appendExpiry completes the encoded request with what makes a shard refuse its late attempts.
-func (s *shard) appendExpiry(c *call, clusterStartMs int64, now time.Duration) {
+func (s *shard) appendExpiry(c *call, clusterStartMs int64) {
 	if c.expiresAt != 0 {
 		c.appendSession(s.newSession(c, clusterStartMs))
 	} else if c.retryDurationMs != 0 {
-		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryDeadlineField, uint64(max(clusterStartMs+now.Milliseconds(), 0))+uint64(c.retryDurationMs))
+		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryDeadlineField, uint64(max(clusterStartMs+c.startedAt.Milliseconds(), 0))+uint64(c.retryDurationMs))
 		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryTimeEpochField, s.timeEpoch)
 	}
 }
 
-// renewExpiry repeats a call with an expiry from the shard's own time, after an outage or
-// a step of cluster time. That is safe only if no earlier attempt may have taken effect,
+// renewExpiry repeats a call with an expiry from the shard's own time, after cluster
+// time has stepped. That is safe only if no earlier attempt may have taken effect,
 // because the shard may have dropped its result.
 func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Duration) (isRenewed bool) {
 	if shardTime == nil || c.expiresAt == 0 && c.retryDurationMs == 0 || c.isUnknown || c.renewalCount == request.MaxRenewalCount {
@@ -39,7 +39,7 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 	c.renewalCount++
 	s.timeEpoch = max(s.timeEpoch, shardTime.Epoch)
 	c.encoded = c.encoded[:c.requestSize]
-	s.appendExpiry(c, int64(shardTime.TimeMs)-now.Milliseconds(), now)
+	s.appendExpiry(c, int64(shardTime.TimeMs)-now.Milliseconds())
 	s.dispatchCall(c, now)
 	return true
 }

@@ -86,7 +86,7 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	if c.expiresAt != 0 {
 		s.nextSequence++
 	}
-	s.appendExpiry(c, r.clusterStartMs.Load(), now)
+	s.appendExpiry(c, r.clusterStartMs.Load())
 	if !s.isActive {
 		s.isActive = true
 		s.readLimiter.startWindow(now)

@@ -65,7 +65,7 @@ func (e *exchange) Reply(response *onelogv1.Response) {
 	}
 	isUnknown := e.isUnknown || response.Outcome == request.Unknown && !request.IsRead(e.message)
 	switch requiredSize := response.Error.RequiredResultSize; {
-	case !e.isUnknown && e.renewDeadline(e.message, response):
+	case !e.isUnknown && e.renewDeadline(e.message, response, e.batch.view, e.shard, e.batch.queue.server.getUptime()-e.batch.sentAt):
 		e.startAttempt()
 	case requiredSize != 0 && (e.clientLimit == 0 || requiredSize <= e.clientLimit):
 		e.isUnknown = isUnknown

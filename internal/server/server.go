@@ -152,6 +152,10 @@ func (c *caller) admitRequest(view *clusterView, message *onelogv1.Request) (uin
 	if failure == nil && view == nil {
 		failure = newNotJoinedError()
 	}
+	// A leader of an earlier release would execute the put, which no permission may cover.
+	if failure == nil && message.ImportPosition != nil && !tracksImports(view.topology) {
+		failure = request.NewInvalidError("import_position requires format version 3")
+	}
 	if failure != nil {
 		return 0, failure
 	}
@@ -180,17 +184,18 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 	l := getLease(ctx)
 	defer l.releaseResults()
 	var deadline retryDeadline
-	deadline.initializeDeadline(message, s.config.Node)
+	startTime := s.getUptime()
+	deadline.initializeDeadline(message, s.config.Node, view, shard)
 	response := s.attemptRequest(ctx, l, view, shard, message)
-	for {
-		if deadline.renewDeadline(message, response) {
+	for response.Error != nil {
+		if deadline.renewDeadline(message, response, view, shard, s.getUptime()-startTime) {
 			message.MaxResultSize = 0
 			response = s.attemptRequest(ctx, l, view, shard, message)
 			continue
 		}
-		size := int(response.Error.GetRequiredResultSize())
+		size := int(response.Error.RequiredResultSize)
 		if size == 0 {
-			return response
+			break
 		}
 		l.releaseResults()
 		if err := acquireBytes(ctx, l.account, request.GetResultCharge(size)); err != nil {
@@ -199,6 +204,7 @@ func (s *Server) executeRequest(ctx context.Context, principal *security.Princip
 		l.size, message.MaxResultSize = size, 0
 		response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message))
 	}
+	return response
 }
 
 // attemptRequest tries the local node and then the leader.

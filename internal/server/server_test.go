@@ -106,6 +106,19 @@ func TestForwarding_KeepsIdentity(t *testing.T) {
 	})
 }
 
+func TestImportPosition_IsRefusedBeforeEveryNodeEvaluatesIt(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, openStream openFunc) {
+		topology, batch := c.Topology.Load().CloneVT(), newBatch(request.Put, 1)
+		topology.FormatVersion = 2
+		c.Topology.Store(topology)
+		batch.Requests[0].ImportPosition = &onelogv1.ImportPosition{ImportId: 1, EndsImport: true}
+		batch.Requests[0].Session = &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: 1}
+		responses, _ := exchangeBatch(t, openStream(t.Context(), 1), batch, 0)
+		require.Contains(t, responses[0].Error.GetMessage(), "requires format version 3")
+		require.Empty(t, c.TakeWrites())
+	})
+}
+
 func TestForwarding_SkipsLocalNodeForASecondAfterRedirect(t *testing.T) {
 	runTest(t, func(t *testing.T, c *servertest.Cluster) {
 		stub := c.NewStub(2)

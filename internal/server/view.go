@@ -18,7 +18,7 @@ import (
 // redirectLifetime is how long unary and HTTP requests skip a local node that does not lead their shard.
 const redirectLifetime = time.Second
 
-// clusterView is what the server derives from one topology. Only redirectTimes changes.
+// clusterView is what the server derives from one topology. Only redirectTimes and timeEpochs change.
 type clusterView struct {
 	topology *nodev1.Topology
 	router   *router.Router
@@ -26,6 +26,8 @@ type clusterView struct {
 	getProbeKeys func() [][]byte
 	// redirectTimes holds, by shard ID, when the local node last named another leader.
 	redirectTimes []atomic.Pointer[time.Time]
+	// timeEpochs holds, by shard ID, the latest ShardTime.epoch.
+	timeEpochs []atomic.Uint64
 }
 
 // isLedElsewhere reports whether the local node has recently named another leader
@@ -53,7 +55,7 @@ func (s *Server) loadView() *clusterView {
 	}
 	view := &clusterView{topology: topology, redirectTimes: make([]atomic.Pointer[time.Time], len(topology.Shards))}
 	if previous != nil && previous.topology.ClusterId == topology.ClusterId {
-		view.router, view.getProbeKeys = previous.router, previous.getProbeKeys
+		view.router, view.getProbeKeys, view.timeEpochs = previous.router, previous.getProbeKeys, previous.timeEpochs
 		view.router.SetRouting(newRouting(topology))
 	} else {
 		if previous != nil {
@@ -61,17 +63,20 @@ func (s *Server) loadView() *clusterView {
 		}
 		// Forwarded requests stay charged to their connections, which wait before this limit refuses.
 		view.router = router.New(router.Config{Dialer: s.config.Dialer, IsForwarder: true, MaxOutstandingBytes: s.pools.Requests.GetLimit()}, newRouting(topology))
+		view.timeEpochs = make([]atomic.Uint64, len(topology.Shards))
 		view.getProbeKeys = sync.OnceValue(func() [][]byte { return findProbeKeys(view.getShardCount()) })
 	}
 	s.view.Store(view)
 	return view
 }
 
+func tracksImports(topology *nodev1.Topology) bool { return format.GetVersion(topology) >= 3 }
+
 // newRouting converts a topology. It leaves the cluster time unset.
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	routing := &onelogv1.Routing{
 		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
-		TracksImports: format.GetVersion(topology) >= 3,
+		TracksImports: tracksImports(topology),
 	}
 	for _, descriptor := range topology.Nodes {
 		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})

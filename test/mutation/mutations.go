@@ -123,7 +123,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "no_idempotency_deduplication",
-		replacements: []replacement{{"internal/kv/evaluator.go", "stored.Version != 0 &&", "false &&"}},
+		replacements: []replacement{{"internal/kv/idempotency.go", "stored.Version != 0 &&", "false &&"}},
 		tests:        []testName{retryTest, randomFaultsTest, killTest, chaosTest},
 	},
 	{

@@ -55,7 +55,7 @@ func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart 
 	case restart:
 	case stored.ClusterID != routing.ClusterId:
 		return nil, fmt.Errorf("checkpoint %s belongs to another cluster", path)
-	case version < checkpointVersion || len(stored.Pending) > 0 && !stored.IsTracked:
+	case version < checkpointVersion || !stored.isResumable():
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrUntrackedWrites)
 	default:
 		c.content = stored
@@ -77,7 +77,7 @@ func (c *Checkpoint) addPending(end Position) error {
 	return c.Save()
 }
 
-// Save makes the position durable. It must not be called during Import.
+// Save makes the position durable. Only Import itself may call it while that runs.
 func (c *Checkpoint) Save() error {
 	c.content.Position = c.GetPosition()
 	c.content.Pending = slices.DeleteFunc(c.content.Pending, func(end Position) bool { return end.LineCount <= c.content.Position.LineCount })
@@ -87,6 +87,11 @@ func (c *Checkpoint) Save() error {
 	}
 	return disk.WriteFile(c.fs, c.path, checkpointVersion, payload)
 }
+
+// IsResumable reports whether OpenCheckpoint accepts what Save has written.
+func (c *Checkpoint) IsResumable() bool { return c.content.isResumable() }
+
+func (c *checkpointContent) isResumable() bool { return c.IsTracked || len(c.Pending) == 0 }
 
 // Remove deletes the file durably.
 func (c *Checkpoint) Remove() error {

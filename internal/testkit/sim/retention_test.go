@@ -42,9 +42,9 @@ func (s *simulation) newClientIncrementer(retention time.Duration) incrementer {
 	}
 }
 
-// incrementThroughEveryInterface makes one call per interface and node, each on a counter of its own, while
-// runFault runs. It requires that none applies twice, and returns the number of unknown outcomes.
-func (s *simulation) incrementThroughEveryInterface(retention time.Duration, runFault func()) (unknownCount int) {
+// incrementThroughEveryInterface makes one call per interface and node, each on a counter of its own.
+// It requires that none applies twice, and returns the number of unknown outcomes.
+func (s *simulation) incrementThroughEveryInterface(retention time.Duration) (unknownCount int) {
 	interfaces := []incrementer{
 		s.newClientIncrementer(retention), s.newStreamIncrementer(retention), s.newUnaryIncrementer(retention), s.newHTTPIncrementer(retention),
 	}
@@ -58,7 +58,6 @@ func (s *simulation) incrementThroughEveryInterface(retention time.Duration, run
 			results[index] = interfaces[index/len(s.nodes)](ctx, getKey(index), index)
 		})
 	}
-	runFault()
 	group.Wait()
 	for index, err := range results {
 		allowed := []string{"1"}
@@ -73,37 +72,65 @@ func (s *simulation) incrementThroughEveryInterface(retention time.Duration, run
 }
 
 func TestRetry_AfterTheRetentionAppliesNoWriteAgain(t *testing.T) {
-	for _, retention := range []time.Duration{time.Millisecond, 5 * time.Second} {
-		t.Run(retention.String(), func(t *testing.T) {
+	// Only the longer stall outlasts the retry deadline.
+	for stallDuration, expectsUnknown := range map[time.Duration]bool{8 * time.Second: false, 40 * time.Second: true} {
+		t.Run(stallDuration.String(), func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
 				for _, follower := range followers[:3] {
-					follower.stallDisk(8*time.Second, isLogFile)
+					follower.stallDisk(stallDuration, isLogFile)
 				}
-				require.Positive(s.t, s.incrementThroughEveryInterface(retention, func() {}))
+				require.Equal(s.t, expectsUnknown, s.incrementThroughEveryInterface(5*time.Second) > 0)
 			})
 		})
 	}
 }
 
-// No attempt can have taken effect, so the call gets a new retry deadline.
-func TestRetry_AfterTheRetentionAppliesAWriteThatNoLeaderHasReceived(t *testing.T) {
+// The leader refuses the repeats until the retention has ended.
+func TestRepeat_ThatStartsWithinTheRetentionAppliesNoWriteAgain(t *testing.T) {
+	for stallDuration, expectsUnknown := range map[time.Duration]bool{8 * time.Second: false, 40 * time.Second: true} {
+		t.Run(stallDuration.String(), func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+				require.Zero(s.t, s.incrementThroughEveryInterface(5*time.Second))
+				for _, follower := range followers[:3] {
+					follower.stallDisk(stallDuration, isLogFile)
+				}
+				time.Sleep(3 * time.Second)
+				require.Equal(s.t, expectsUnknown, s.incrementThroughEveryInterface(5*time.Second) > 0)
+			})
+		})
+	}
+}
+
+func TestRepeat_AfterTheRetentionExecutesAgain(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
-		for _, machine := range s.nodes {
-			s.isolateNodes(machine)
+		for index, increment := range []incrementer{s.newClientIncrementer(time.Second), s.newHTTPIncrementer(time.Second)} {
+			key := s.getKey(testedShard, fmt.Sprint("counter-", index, "-"))
+			for _, delay := range []time.Duration{0, 500 * time.Millisecond, time.Second} {
+				time.Sleep(delay)
+				require.NoError(s.t, increment(s.ctx, key, index))
+			}
+			require.Equal(s.t, "2", s.readValue(key))
 		}
-		time.Sleep(2 * time.Second)
-		require.Zero(s.t, s.incrementThroughEveryInterface(5*time.Second, func() {
-			time.Sleep(8 * time.Second)
-			s.healNetwork()
-		}))
 	})
 }
 
-func TestIdempotentWrite_IsAppliedAfterShardTimeWasSetBack(t *testing.T) {
+// Each client and node learns the shard's epoch from one refusal.
+func TestIdempotentWrite_SurvivesAStallAfterShardTimeWasSetBack(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		// The workload's model has no steps, so its short TTLs end first, and the steps spare its long ones.
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		s.acceptClocks(2 * time.Hour)
 		s.applyPayment()
-		s.acceptClocks(-time.Minute)
+		s.acceptClocks(0)
 		s.applyPayment()
-		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour, func() {}))
+		increment, key := s.newUnaryIncrementer(time.Hour), s.getKey(testedShard, "first")
+		for index, machine := range s.nodes {
+			require.NoError(s.t, increment(s.ctx, key, index), machine.host)
+		}
+		for _, machine := range s.nodes {
+			machine.stallDisk(4*time.Second, isLogFile)
+		}
+		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
 	})
 }

@@ -986,9 +986,9 @@ type Request struct {
 	// A request that has not started by then is refused with REFUSAL_REASON_ABANDONED.
 	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Stream only, with idempotency: Unix milliseconds of cluster time, equal in every
-	// attempt of one call, at most one hour ahead. The result is kept until then, also if
-	// the retention is shorter, and a later attempt that finds no result is refused. If
-	// it is 0, the receiving node sets it for its own attempts.
+	// attempt of one call. It follows the call's start by a quarter of the retention, but by
+	// 30 seconds to 55 minutes. A later attempt that finds no result is refused. If it
+	// is 0, the receiving node sets it for its own attempts.
 	RetryDeadlineMs uint64 `protobuf:"varint,10,opt,name=retry_deadline_ms,json=retryDeadlineMs,proto3" json:"retry_deadline_ms,omitempty"`
 	// With retry_deadline_ms: as Session.time_epoch.
 	RetryTimeEpoch uint64 `protobuf:"varint,11,opt,name=retry_time_epoch,json=retryTimeEpoch,proto3" json:"retry_time_epoch,omitempty"`
