@@ -125,7 +125,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 	switch {
 	case errors.Is(err, disk.ErrCorrupt):
 		n.config.Logger.Error("the store is damaged, and will be rebuilt from its peers", "error", err)
-		if n.directory.checkDamage() == nil {
+		if !errors.Is(err, errEmptySubdirectory) && n.directory.checkDamage() == nil {
 			if markError := n.directory.writeFile(damagedName, []byte(err.Error())); markError != nil {
 				n.config.Logger.Error("cannot record the damage", "error", markError)
 			}
@@ -160,6 +160,9 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	}
 	n.topology.Store(topology)
 	if err := n.directory.checkDamage(); err != nil {
+		return err
+	}
+	if err := n.directory.checkSubdirectories(); err != nil {
 		return err
 	}
 	s, err := openStore(n, identity)
