@@ -124,6 +124,8 @@ func TestIdempotentWrite_SurvivesAStallAfterShardTimeWasSetBack(t *testing.T) {
 		s.applyPayment()
 		s.acceptClocks(0)
 		s.applyPayment()
+		// The refusal also makes the client fetch cluster time again.
+		time.Sleep(3 * time.Second)
 		increment, key := s.newUnaryIncrementer(time.Hour), s.getKey(testedShard, "first")
 		for index, machine := range s.nodes {
 			require.NoError(s.t, increment(s.ctx, key, index), machine.host)
