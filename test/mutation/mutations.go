@@ -128,7 +128,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "no_lookup_of_alternate_idempotency_key",
-		replacements: []replacement{{"internal/kv/evaluator.go", "range scratch.records[index:]", "range scratch.records[index : index+1]"}},
+		replacements: []replacement{{"internal/kv/idempotency.go", "range scratch.records[index:]", "range scratch.records[index : index+1]"}},
 		tests:        []testName{{"test/api", "TestHTTP/QuotedIdempotencyKeys"}},
 	},
 	{
