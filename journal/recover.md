@@ -52,11 +52,32 @@ original report had 593 of 5,447. Two more runs, 0 and 2.5 s apart, lost none: o
 | A recovery ID in the topology | Rejected: two commands write different topologies with one version, and a raised version must not outlive a refused metadata group |
 | A recovery ID in each store's memory, a survey that shows it on all stores, and the positions as well | Chosen. It is the first phase of Paxos: the highest ID wins, and nothing of a lower one follows the survey |
 
-The positions also cover lost nodes that return between the plan and the fence. The metadata leader refuses to fence a store that is serving.
 A snapshot without a condition replaces no replica, which covers `restore` and the command of an earlier release.
 
 The costs are a second survey, with which the command takes 6.2 s instead of 3.2 s while nodes are unreachable, and that the restart of a survivor ends the command.
 In every run with gaps from 0 to 3.2 s, no acknowledged write was lost.
+
+## Lost nodes that return during the command
+
+**Problem.** I assumed that the positions cover lost nodes that return between the plan and the fence. They do not on a node that hosts no recovered
+shard, and the test had five nodes that all host every shard. A review ran ten nodes, three of the metadata group lost and back before the fence. The command
+failed, five nodes kept the raised topology beside the revived group, and a rolling restart had two intact stores erased.
+
+| Option | Result |
+|---|---|
+| Fence the metadata replicas' nodes first | Kept, but not enough: all of them may be lost. It covers lost nodes that only those nodes reach |
+| Each node asks the stores that it is to fence | Kept, but not enough: a store can start just after the answer, or take writes and stop again before it |
+| Hold the answers to starting stores while asking | Rejected: the question takes as long as their timeout |
+| A starting store names itself in its topology query, and a node that has answered one refuses the fence | Chosen. Each node orders the query and the fence, so a store that reaches all nodes is fenced before it serves, or by none |
+| A durable prepared state, in which lost stores wait for every survivor | Not built: a killed command and one stopped survivor would block stores that were never fenced |
+| The revived group overrides the raised topology | Rejected: it cannot tell an interrupted recovery from one that completed behind a partition |
+| The controller stops when a node's topology supersedes its plan, and `recover` then replaces the group | Chosen. Nothing is erased until the operator has repeated the command |
+
+On ten simulated nodes, with the lost nodes inside or outside the metadata group, five of seven returns before the fence left it in place, and none does now.
+Ten kills, at the begin, fence, copy and installation, needed no change.
+
+**Still open.** If the command dies when only some nodes have the fence, and the lost nodes return while all of those are unreachable, they serve until
+they meet one. They are then fenced, and the repeated command keeps only what the other replicas hold. It starts from the fence's topology, which may be outdated by then.
 
 ## Whose backup
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -27,25 +28,70 @@ func listLostStores(survey *cluster.Survey, lostNodeIDs []uint32) (storeIDs []ui
 	return storeIDs
 }
 
+// excludeFencedStores changes survey to show the serving stores that its topology lists as
+// lost as damaged, and returns their nodes. An interrupted recovery has not reached them.
+func excludeFencedStores(survey *cluster.Survey) (descriptors []*nodev1.NodeDescriptor) {
+	for _, descriptor := range survey.Topology.Nodes {
+		if status := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, status) && slices.Contains(survey.Topology.LostStoreIds, descriptor.StoreId) {
+			status.State, descriptors = nodev1.NodeStatus_STATE_DAMAGED, append(descriptors, descriptor)
+		}
+	}
+	survey.Shards = planner.MergeReports(survey.Topology, survey.Statuses)
+	return descriptors
+}
+
+// detectSupersededPlan reports whether the metadata group has regained its majority beside the
+// fence of an interrupted recovery. Its controller does nothing until the group is replaced.
+func detectSupersededPlan(ctx context.Context, client *cluster.Client, survey *cluster.Survey) (bool, error) {
+	if survey.Topology.Version < planner.RecoveryGap || !hasRunningMajority(survey, keyspace.MetadataShard) {
+		return false, nil
+	}
+	plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.GetPlan(ctx, &adminv1.GetPlanRequest{})
+	})
+	return err == nil && planner.IsSuperseded(plan.Topology.Version, survey.Topology.Version), err
+}
+
 // fenceLostStores gives every running node a topology that lists the lost stores.
 // A lost store that returns asks the nodes for their topology, and stops.
 func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) error {
 	topology := r.survey.Topology
+	if err := changeNodes(ctx, client, r.fencedNodes, func(ctx context.Context, node nodev1.NodeClient, _ *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
+		if status, err := node.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true}); err != nil || status.State == nodev1.NodeStatus_STATE_DAMAGED {
+			return nil, err
+		}
+		return node.SetTopology(ctx, topology)
+	}); err != nil {
+		return err
+	}
 	if r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
 		topology = topology.CloneVT()
-		topology.Version += membershipGap
+		topology.Version += planner.RecoveryGap
 		cluster.AddLostStores(topology, r.lostStoreIDs)
 	} else if len(r.lostStoreIDs) > 0 {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs})
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID})
 		})
 		if err != nil {
 			return err
 		}
 		topology = plan.Topology
 	}
-	return changeNodes(ctx, client, r.listServingNodes(), func(ctx context.Context, node nodev1.NodeClient, descriptor *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
+	// The metadata replicas go first: they notice that their group has revived, even if the other nodes cannot reach the lost ones.
+	var metadataNodes, otherNodes []*nodev1.NodeDescriptor
+	for _, descriptor := range r.listServingNodes() {
+		if slices.ContainsFunc(r.survey.Shards[keyspace.MetadataShard].Replicas, func(replica planner.Replica) bool { return replica.NodeID == descriptor.Id }) {
+			metadataNodes = append(metadataNodes, descriptor)
+		} else {
+			otherNodes = append(otherNodes, descriptor)
+		}
+	}
+	setTopology := func(ctx context.Context, node nodev1.NodeClient, descriptor *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
 		return node.SetRecoveryTopology(ctx, &nodev1.SetRecoveryTopologyRequest{Condition: r.newCondition(descriptor.Id, r.Shards...), Topology: topology})
-	})
+	}
+	if err := changeNodes(ctx, client, metadataNodes, setTopology); err != nil {
+		return err
+	}
+	return changeNodes(ctx, client, otherNodes, setTopology)
 }

@@ -17,10 +17,6 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// membershipGap exceeds the changes of a membership, or of the topology, that a
-// lost majority can have committed without a survivor.
-const membershipGap = 1 << 16
-
 // These refusals of a plan end when a node has started.
 var (
 	errNodeNotRunning = errors.New("is not running")
@@ -62,7 +58,9 @@ type Recovery struct {
 	survey       *cluster.Survey
 	backup       *Directory
 	lostStoreIDs []uint64
-	recoveryID   uint64
+	// fencedNodes still run stores that an earlier recovery has fenced.
+	fencedNodes []*nodev1.NodeDescriptor
+	recoveryID  uint64
 }
 
 // RecoveryOptions describes a recovery.
@@ -107,13 +105,19 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		recovery, err = planFromSurvey(ctx, survey, options, verifiedFiles)
+		fencedNodes := excludeFencedStores(survey)
+		isPlanSuperseded, err := detectSupersededPlan(ctx, client, survey)
+		if err != nil {
+			return err
+		}
+		recovery, err = planFromSurvey(ctx, survey, options, isPlanSuperseded, verifiedFiles)
 		switch {
 		case errors.Is(err, errNodeNotRunning) || errors.Is(err, errNodeStarting):
 			return err
 		case err != nil || len(recovery.Shards) == 0:
 			return retry.MarkPermanent(err)
 		default:
+			recovery.fencedNodes = fencedNodes
 			return checkPlan(recovery)
 		}
 	})
@@ -121,7 +125,7 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 }
 
 // planFromSurvey verifies the backup's files that the plan needs, and adds them to verifiedFiles.
-func planFromSurvey(ctx context.Context, survey *cluster.Survey, options RecoveryOptions, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
+func planFromSurvey(ctx context.Context, survey *cluster.Survey, options RecoveryOptions, isPlanSuperseded bool, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
 	lostNodeIDs, backup := options.LostNodeIDs, options.Backup
 	for _, nodeID := range lostNodeIDs {
 		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil {
@@ -139,9 +143,7 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 	recovery := &Recovery{Shards: []ShardRecovery{}, survey: survey, backup: backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
-		if planner.HasMajority(report.Membership, func(member *nodev1.Member) bool {
-			return report.FindReplica(member) != nil && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
-		}) {
+		if hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded) {
 			continue
 		}
 		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
@@ -151,7 +153,7 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 		// The time covers a shard whose memberships have all been lost.
 		valid := survey.Topology.FindValidReplicas(shardID)
 		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId())
-		firstReplicaID := max(highestNumber+membershipGap, uint64(time.Now().Unix()))
+		firstReplicaID := max(highestNumber+planner.RecoveryGap, uint64(time.Now().Unix()))
 		switch {
 		case len(shard.NodeIDs) == 0:
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
@@ -180,12 +182,19 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 	return recovery, nil
 }
 
+func hasRunningMajority(survey *cluster.Survey, shardID uint32) bool {
+	report := &survey.Shards[shardID]
+	return planner.HasMajority(report.Membership, func(member *nodev1.Member) bool {
+		return report.FindReplica(member) != nil && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
+	})
+}
+
 // chooseSurvivor returns the replica that Raft would elect: the one whose last
 // entry has the highest term, and then the highest index. Among equal logs it prefers an intact replica.
 func chooseSurvivor(report *planner.ShardReport) planner.Replica {
 	// The terms of a replica that an earlier recovery replaced are not comparable.
 	current := slices.DeleteFunc(slices.Clone(report.Replicas), func(replica planner.Replica) bool {
-		return replica.Status.Membership.GetVersion()+membershipGap <= report.Membership.GetVersion()
+		return replica.Status.Membership.GetVersion()+planner.RecoveryGap <= report.Membership.GetVersion()
 	})
 	return slices.MaxFunc(current, func(a, b planner.Replica) int {
 		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex),

@@ -73,6 +73,8 @@ func (s *adminService) loadPlan(ctx context.Context) (storedPlan, error) {
 	return stored, nil
 }
 
+func inspectNothing(*Connections, *nodev1.Topology) error { return nil }
+
 // editPlan calls inspect once, which may be slow, and then commits edit, which
 // is repeated on a newer plan after a conflict. An error of either refuses the call.
 func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func(*Connections, *nodev1.Topology) error, edit func(*adminv1.Plan) error) (*adminv1.Plan, error) {

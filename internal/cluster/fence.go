@@ -2,26 +2,33 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// FenceStores surveys the nodes itself, because a lost store may have returned since the caller's survey.
 func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceStoresRequest) (*adminv1.Plan, error) {
-	var survey *Survey
-	return s.editPlan(ctx, len(request.StoreIds), surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
-		for _, descriptor := range survey.Topology.Nodes {
-			if slices.Contains(request.StoreIds, descriptor.StoreId) && planner.IsServing(descriptor, survey.Statuses[descriptor.Id]) {
-				return fmt.Errorf("node %d is named as lost, but is running", descriptor.Id)
-			}
-		}
-		AddLostStores(plan.Topology, request.StoreIds)
-		return nil
+	if _, err := s.loadPlan(ctx); err != nil {
+		return nil, err
+	}
+	err := s.metadata.node.FenceStores(ctx, request.RecoveryId, request.StoreIds, func(ctx context.Context) (*nodev1.Topology, error) {
+		plan, err := s.editPlan(ctx, len(request.StoreIds), inspectNothing, func(plan *adminv1.Plan) error {
+			AddLostStores(plan.Topology, request.StoreIds)
+			return nil
+		})
+		return plan.GetTopology(), err
 	})
+	if status.Code(err) == codes.Aborted {
+		// An Admin client would repeat an aborted call.
+		return nil, status.Error(codes.FailedPrecondition, status.Convert(err).Message())
+	} else if err != nil {
+		return nil, err
+	}
+	return s.GetPlan(ctx, &adminv1.GetPlanRequest{})
 }
 
 // AddLostStores adds to the topology's set of lost stores.

@@ -174,6 +174,9 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	}
 	r.stored = stored
 	r.planner.Update(stored.plan, polls, time.Now())
+	if err := r.planner.CheckPlanIsCurrent(); err != nil {
+		return err
+	}
 	proposed := r.planner.ProposePlan(time.Now())
 	if proposed == nil {
 		return nil

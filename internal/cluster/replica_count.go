@@ -10,7 +10,6 @@ import (
 )
 
 func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.SetReplicaCountRequest) (*adminv1.Plan, error) {
-	inspectNothing := func(*Connections, *nodev1.Topology) error { return nil }
 	return s.editPlan(ctx, 1, inspectNothing, func(plan *adminv1.Plan) error {
 		if plan.Topology.ReplicaCount == request.ReplicaCount {
 			return nil

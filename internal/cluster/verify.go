@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -56,7 +57,8 @@ type Verification struct {
 	Error    string            `json:"error,omitempty"`
 }
 
-// VerifyShards calls VerifyShard for distinct shards, one at a time per node.
+// VerifyShards calls VerifyShard for distinct shards, one at a time per node. Once it has
+// waited in vain for one shard's leader, it waits for no other shard that has none at that time.
 func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress ProgressFunc) ([]Verification, error) {
 	shards := c.GetTopology().Shards
 	for _, shardID := range shardIDs {
@@ -66,11 +68,22 @@ func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress
 	}
 	results := make([]Verification, len(shardIDs))
 	getNodeIDs := func(shardID uint32) []uint32 { return shards[shardID].NodeIds }
+	var surveyAfterTimeout atomic.Pointer[Survey]
 	err := ForEachShard(ctx, shardIDs, getNodeIDs, 1, onProgress, func(ctx context.Context, shardID uint32) error {
-		results[slices.Index(shardIDs, shardID)] = c.VerifyShard(ctx, shardID)
+		result := &results[slices.Index(shardIDs, shardID)]
+		if survey := surveyAfterTimeout.Load(); survey != nil && isWaitingForLeader(&survey.Shards[shardID]) {
+			*result = Verification{ShardID: shardID, Verdict: VerdictIncomplete, Error: fmt.Sprintf("shard %d has no reachable leader", shardID)}
+		} else if *result = c.VerifyShard(ctx, shardID); result.Verdict == VerdictIncomplete && result.Error != "" {
+			surveyAfterTimeout.Store(c.TakeSurvey(ctx))
+		}
 		return nil
 	})
 	return results, err
+}
+
+// isWaitingForLeader excludes a diverged shard, whose verification ends at once.
+func isWaitingForLeader(report *planner.ShardReport) bool {
+	return report.Leader.Status == nil && !slices.ContainsFunc(report.Replicas, func(replica planner.Replica) bool { return replica.Status.Divergence != "" })
 }
 
 // VerifyShard compares the checksums of a shard's voters, and removes those

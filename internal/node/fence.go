@@ -102,7 +102,7 @@ func (s *store) adoptNewerTopology(nodeID uint32) error {
 	ctx, cancel := context.WithTimeout(s.ctx, transport.ResponseTimeout)
 	defer cancel()
 	peer := nodev1.NewNodeClient(connection)
-	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true})
+	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true, CallerStoreId: s.identity.StoreId})
 	switch {
 	case err != nil:
 		return err

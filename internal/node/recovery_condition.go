@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dorellpay/onelog/internal/consensus"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -24,10 +23,14 @@ type recoveryGuard struct {
 	// recoveryID changes only while all of stepSlots are held.
 	recoveryID atomic.Uint64
 	stepSlots  *semaphore.Weighted
+	// fenceLock orders a fence and the topology queries of other stores, and guards returnedStoreIDs.
+	fenceLock *semaphore.Weighted
+	// returnedStoreIDs holds the topology's stores that have queried this one since the recovery began.
+	returnedStoreIDs map[uint64]bool
 }
 
 func newRecoveryGuard() *recoveryGuard {
-	return &recoveryGuard{stepSlots: semaphore.NewWeighted(maxSnapshotCount)}
+	return &recoveryGuard{stepSlots: semaphore.NewWeighted(maxSnapshotCount), fenceLock: semaphore.NewWeighted(1)}
 }
 
 // beginRecovery waits for the steps in progress, so a status with recoveryID shows their results.
@@ -36,8 +39,21 @@ func (g *recoveryGuard) beginRecovery(ctx context.Context, recoveryID uint64) er
 		return err
 	}
 	defer g.stepSlots.Release(maxSnapshotCount)
-	g.recoveryID.Store(max(g.recoveryID.Load(), recoveryID))
-	return g.checkRecoveryID(recoveryID)
+	return g.runWithFenceLock(ctx, func() error {
+		if recoveryID > g.recoveryID.Load() {
+			g.returnedStoreIDs = make(map[uint64]bool)
+			g.recoveryID.Store(recoveryID)
+		}
+		return g.checkRecoveryID(recoveryID)
+	})
+}
+
+func (g *recoveryGuard) runWithFenceLock(ctx context.Context, action func() error) error {
+	if err := g.fenceLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.fenceLock.Release(1)
+	return action()
 }
 
 func (g *recoveryGuard) checkRecoveryID(expectedID uint64) error {
@@ -91,28 +107,5 @@ func (v *service) BeginRecovery(ctx context.Context, request *nodev1.BeginRecove
 			return nil, fmt.Errorf("%w: store ID %016x, expected %016x", errConditionFailed, s.identity.StoreId, request.StoreId)
 		}
 		return &nodev1.Empty{}, s.snapshots.recovery.beginRecovery(ctx, request.RecoveryId)
-	})
-}
-
-func (v *service) SetRecoveryTopology(ctx context.Context, request *nodev1.SetRecoveryTopologyRequest) (*nodev1.Empty, error) {
-	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
-		if request.Condition == nil {
-			return nil, fmt.Errorf("%w: the request has no condition", consensus.ErrRefused)
-		}
-		return &nodev1.Empty{}, s.snapshots.recovery.runStep(ctx, request.Condition, func() error {
-			for shard := range request.Condition.Replicas {
-				if err := s.checkShard(shard); err != nil {
-					return err
-				}
-				w := s.getWorker(shard)
-				if _, err := callWorker(ctx, w, func() (struct{}, error) {
-					return struct{}{}, w.checkReplicaPosition(request.Condition, shard)
-				}); err != nil {
-					return err
-				}
-			}
-			_, err := v.node.changeDirectory(ctx, func(*phase) error { return s.replaceTopology(request.Topology) })
-			return err
-		})
 	})
 }

@@ -10,6 +10,11 @@ import (
 )
 
 func (v *service) GetStatus(ctx context.Context, request *nodev1.GetStatusRequest) (*nodev1.NodeStatus, error) {
+	if request.CallerStoreId != 0 {
+		if err := v.node.recordTopologyQuery(ctx, request.CallerStoreId); err != nil {
+			return nil, convertError(err)
+		}
+	}
 	return v.node.getStatus(ctx, !request.OmitReplicas)
 }
 

@@ -276,6 +276,11 @@ var mutations = append([]mutation{
 		tests:        []testName{nameSimulationTest("TestCopiedDisks_HaveNoEffectOnTheOriginalCluster/other_addresses")},
 	},
 	{
+		name:         "fence_after_a_return",
+		replacements: []replacement{{"internal/node/recovery_fence.go", "returnedStoreIDs[storeID] = true", "returnedStoreIDs[storeID] = false"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ChangesNothingIfLostNodesReturnBeforeTheFence")},
+	},
+	{
 		name:         "recover_beside_a_later_recovery",
 		replacements: []replacement{{"internal/node/recovery_condition.go", "g.checkRecoveryID(condition.RecoveryId); err != nil", "g.checkRecoveryID(condition.RecoveryId); false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRecover_ThatAnotherOneHasBegunAfterInstallsNothing"}},

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/format"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -145,9 +144,9 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		}
 	}
 	ask := func(kind Kind, nodeID uint32) (Action, bool) {
-		// A leader takes the placement's size, which a drain changes for the metadata group, from its own topology. With
+		// A leader takes the placement's size, which a drain or a new replica count changes, from its own topology. With
 		// an outdated size, a removal would lower the quorum too far, or leave a placeholder that keeps it too high.
-		isLeaderOutdated := id == keyspace.MetadataShard && leader.topologyVersion < p.plan.Topology.Version
+		isLeaderOutdated := leader.topologyVersion < p.plan.Topology.Version
 		return Action{Kind: kind, Recipient: leader.descriptor, NodeID: nodeID}, kind != RemoveMember || !isLeaderOutdated
 	}
 	published, desired := p.plan.Topology.Shards[id].NodeIds, p.getDesiredNodes(id)

@@ -32,6 +32,8 @@ type monitor struct {
 	statuses map[*simNode]*nodev1.NodeStatus // the latest of each node
 	counters map[*process]map[string]uint64
 	leaders  map[shardTerm]uint64 // replica IDs
+	// restoredVersions holds each recovered shard's first membership with a full quorum. It is nil before allowRecovery.
+	restoredVersions map[uint32]uint64
 	// storeIDs holds the store that each node had before any unrepaired damage.
 	storeIDs map[*simNode]uint64
 	// damagedNodes may be DAMAGED or EMPTY, and may change their store.
@@ -108,7 +110,8 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 		if replica.FlushedIndex > replica.AppliedIndex || replica.AppliedIndex > replica.LastIndex {
 			s.reportViolation("%s: expected flushed_index <= applied_index <= last_index: %v", machine.host, replica)
 		}
-		if err := checkQuorum(replica, s.getReplicaCount(replica.ShardId)); err != nil {
+		replicaCount := s.getReplicaCount(replica.ShardId)
+		if err := checkQuorum(replica, replicaCount); !m.isGrowingAfterRecovery(replica, replicaCount) && err != nil {
 			s.reportViolation("%s: %v: %v", machine.host, err, replica)
 		}
 		if !replica.IsLeader {
@@ -145,6 +148,17 @@ func (m *monitor) allowDamage(machine *simNode) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.damagedNodes[machine] = true
+}
+
+// allowRecovery lets the stores of lost be fenced, and the recovered shards repeat terms and start with few voters.
+func (m *monitor) allowRecovery(lost ...*simNode) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clear(m.leaders)
+	m.restoredVersions = map[uint32]uint64{}
+	for _, machine := range lost {
+		m.damagedNodes[machine] = true
+	}
 }
 
 func (m *monitor) recordReturn(machine *simNode) {

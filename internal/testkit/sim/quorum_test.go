@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -19,15 +21,29 @@ import (
 // shrinks the metadata group if no other node can take its replica.
 func (s *simulation) getReplicaCount(shard uint32) int {
 	switch {
-	case s.mayHaveSmallQuorums.Load():
-		return 1
 	case shard != keyspace.MetadataShard:
-		return s.options.replicaCount
+		return cmp.Or(int(s.loweredReplicaCount.Load()), s.options.replicaCount)
 	case s.mayHaveDrains.Load():
 		return min(placement.MetadataReplicaCount, s.options.replicaCount)
 	default:
 		return min(placement.MetadataReplicaCount, s.options.nodeCount)
 	}
+}
+
+// isGrowingAfterRecovery reports whether a recovery has created the replica's membership, which has
+// not had a quorum for replicaCount since. Such a shard refuses writes. The caller holds the mutex.
+func (m *monitor) isGrowingAfterRecovery(replica *nodev1.ReplicaStatus, replicaCount int) bool {
+	version := replica.Membership.GetVersion()
+	if m.restoredVersions == nil || version < planner.RecoveryGap {
+		return false
+	}
+	if restored := m.restoredVersions[replica.ShardId]; restored != 0 && restored <= version && version < restored+planner.RecoveryGap {
+		return false
+	}
+	if checkQuorum(replica, replicaCount) == nil && replica.IsLeader && !replica.IsChangingMembership {
+		m.restoredVersions[replica.ShardId] = version
+	}
+	return true
 }
 
 // checkQuorum returns an error if a replica's membership lets fewer disks than a

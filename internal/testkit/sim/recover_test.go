@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,38 +18,38 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/transport"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // loseMajority replaces the disks of machines, which stay down, and suspends the invariants that a recovery breaks.
 func (s *simulation) loseMajority(machines ...*simNode) {
-	s.mayHaveSmallQuorums.Store(true)
 	for _, machine := range machines {
 		machine.loseDisk()
 	}
-	s.monitor.mutex.Lock()
-	defer s.monitor.mutex.Unlock()
-	clear(s.monitor.leaders)
-	for _, machine := range machines {
-		s.monitor.damagedNodes[machine] = true
-	}
+	s.monitor.allowRecovery(machines...)
 }
 
 func (s *simulation) recoverShards(admin *cluster.Client, lost ...*simNode) error {
+	return runRecovery(s.newAdminContext(), admin, lost)
+}
+
+func runRecovery(ctx context.Context, admin *cluster.Client, lost []*simNode) error {
 	var options backup.RecoveryOptions
 	for _, machine := range lost {
 		options.LostNodeIDs = append(options.LostNodeIDs, machine.id)
 	}
-	_, err := backup.Recover(s.newAdminContext(), admin, options, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
+	_, err := backup.Recover(ctx, admin, options, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
 	return err
 }
 
 func (s *simulation) setReplicaCount(replicaCount uint32) {
-	s.mayHaveSmallQuorums.Store(true)
+	s.loweredReplicaCount.Store(min(replicaCount, cmp.Or(s.loweredReplicaCount.Load(), replicaCount)))
 	require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 		return admin.SetReplicaCount(ctx, &adminv1.SetReplicaCountRequest{ReplicaCount: replicaCount})
 	}))
@@ -55,6 +57,11 @@ func (s *simulation) setReplicaCount(replicaCount uint32) {
 
 // startDelayedRecovery returns once a recovery waits to call method on any of recipients. finish ends the delay.
 func (s *simulation) startDelayedRecovery(method string, recipients, lost []*simNode) (finish func() error) {
+	return s.startCancelableRecovery(s.newAdminContext(), method, recipients, lost)
+}
+
+// startCancelableRecovery is startDelayedRecovery for a command that the end of ctx kills.
+func (s *simulation) startCancelableRecovery(ctx context.Context, method string, recipients, lost []*simNode) (finish func() error) {
 	isWaiting, isReleased, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	reportWaiting := sync.OnceFunc(func() { close(isWaiting) })
 	admin := s.requireAdminClient(func(address string) (*grpc.ClientConn, error) {
@@ -80,9 +87,9 @@ func (s *simulation) startDelayedRecovery(method string, recipients, lost []*sim
 				return open(ctx, stream, c, method, options...)
 			}))
 	})
-	s.goroutines.Go(func() { result <- s.recoverShards(admin, lost...) })
+	s.goroutines.Go(func() { result <- runRecovery(ctx, admin, lost) })
 	s.waitForEvent(isWaiting, "a call of "+method)
-	time.Sleep(time.Second) // The calls that are not delayed finish.
+	time.Sleep(2 * transport.ResponseTimeout) // The calls that are not delayed finish.
 	return func() error {
 		close(isReleased)
 		return <-result
@@ -159,7 +166,7 @@ func TestRecover_FencesNoStoreThatHasReturnedSinceThePlan(t *testing.T) {
 		finish := s.startDelayedRecovery(nodev1.Node_SetRecoveryTopology_FullMethodName, survivors, lost)
 		s.startNodes()
 		s.waitUntilHealthy()
-		require.ErrorContains(s.t, finish(), "expected replica")
+		require.ErrorContains(s.t, finish(), "is named as lost, but is running")
 
 		require.ErrorContains(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: []uint64{lost[0].requireStatus().Node.StoreId}})
@@ -257,5 +264,45 @@ func TestSetReplicaCount_RoutesNoShardToNodesThatAreDown(t *testing.T) {
 		}
 		s.waitUntil(recoveryTimeout, "a write to every shard", s.writeToAllShards)
 		s.setReplicaCount(5)
+	})
+}
+
+// With its outdated replica count, a leader would leave placeholders that keep the quorum at three.
+func TestSetReplicaCount_LeavesNoPlaceholderAtALeaderWithAnOldTopology(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+		leader.stallDisk(3*time.Second, func(path string) bool { return strings.Contains(path, "topology") })
+		s.setReplicaCount(3)
+		s.waitUntil(recoveryTimeout, "three members in every data shard", func() (err error) {
+			for _, machine := range s.nodes {
+				for _, replica := range machine.requireStatus().Replicas {
+					members := replica.Membership.Members
+					require.False(s.t, slices.ContainsFunc(members, (*nodev1.Member).IsPlaceholder), "%v", replica)
+					if replica.ShardId != keyspace.MetadataShard && len(members) != 3 {
+						err = fmt.Errorf("%s has %v", machine.host, replica)
+					}
+				}
+			}
+			return err
+		})
+		s.setReplicaCount(5)
+	})
+}
+
+func TestVerify_WaitsOnceForAllShardsWithoutALeader(t *testing.T) {
+	options := newOptions()
+	options.shardCount = 6
+	runIdleCluster(t, options, func(s *simulation) {
+		const timeout = 10 * time.Second
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[:3]...)
+		startTime := time.Now()
+		results, err := admin.VerifyShards(cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: timeout}), s.listDataShards(), nil)
+		require.NoError(s.t, err)
+		require.Less(s.t, time.Since(startTime), 2*timeout)
+		for index, result := range results {
+			require.Equal(s.t, cluster.VerdictIncomplete, result.Verdict)
+			require.Contains(s.t, result.Error, fmt.Sprintf("shard %d has no reachable leader", index+1))
+		}
+		s.startNodes()
 	})
 }

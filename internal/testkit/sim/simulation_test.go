@@ -107,8 +107,8 @@ type simulation struct {
 	monitor     *monitor
 	// mayHaveDrains is set once a drain was requested, whatever its outcome.
 	mayHaveDrains atomic.Bool
-	// mayHaveSmallQuorums is set before a recovery or a change of the replica count.
-	mayHaveSmallQuorums atomic.Bool
+	// loweredReplicaCount is the lowest replica count that was requested, or 0.
+	loweredReplicaCount atomic.Uint32
 
 	clientHosts  []string
 	clients      []*client.Client

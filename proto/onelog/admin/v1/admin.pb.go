@@ -310,8 +310,10 @@ func (x *SetNodeAddressRequest) GetClientAddress() string {
 }
 
 type FenceStoresRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreIds []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// Must equal the leader's NodeStatus.recovery_id.
+	RecoveryId    uint64 `protobuf:"varint,2,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *FenceStoresRequest) GetStoreIds() []uint64 {
 		return x.StoreIds
 	}
 	return nil
+}
+
+func (x *FenceStoresRequest) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
 }
 
 type SetReplicaCountRequest struct {
@@ -421,9 +430,11 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"W\n" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\"1\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\"R\n" +
 	"\x12FenceStoresRequest\x12\x1b\n" +
-	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\"=\n" +
+	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12\x1f\n" +
+	"\vrecovery_id\x18\x02 \x01(\x04R\n" +
+	"recoveryId\"=\n" +
 	"\x16SetReplicaCountRequest\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount2\xd0\x04\n" +
 	"\x05Admin\x12A\n" +

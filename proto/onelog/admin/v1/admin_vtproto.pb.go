@@ -161,6 +161,7 @@ func (m *FenceStoresRequest) CloneVT() *FenceStoresRequest {
 		return (*FenceStoresRequest)(nil)
 	}
 	r := new(FenceStoresRequest)
+	r.RecoveryId = m.RecoveryId
 	if rhs := m.StoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -374,6 +375,9 @@ func (this *FenceStoresRequest) EqualVT(that *FenceStoresRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RecoveryId != that.RecoveryId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -747,6 +751,11 @@ func (m *FenceStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.StoreIds) > 0 {
 		for iNdEx := len(m.StoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -925,6 +934,9 @@ func (m *FenceStoresRequest) SizeVT() (n int) {
 	_ = l
 	if len(m.StoreIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StoreIds)*8)) + len(m.StoreIds)*8
+	}
+	if m.RecoveryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1773,6 +1785,25 @@ func (m *FenceStoresRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreIds", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryId", wireType)
+			}
+			m.RecoveryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2704,6 +2735,25 @@ func (m *FenceStoresRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field StoreIds", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryId", wireType)
+			}
+			m.RecoveryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1105,7 +1105,9 @@ func (x *Identity) GetStoreId() uint64 {
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits NodeStatus.replicas.
-	OmitReplicas  bool `protobuf:"varint,1,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
+	OmitReplicas bool `protobuf:"varint,1,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
+	// Set by a store that asks whether it is fenced. No recovery in progress may fence it afterwards.
+	CallerStoreId uint64 `protobuf:"fixed64,2,opt,name=caller_store_id,json=callerStoreId,proto3" json:"caller_store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1145,6 +1147,13 @@ func (x *GetStatusRequest) GetOmitReplicas() bool {
 		return x.OmitReplicas
 	}
 	return false
+}
+
+func (x *GetStatusRequest) GetCallerStoreId() uint64 {
+	if x != nil {
+		return x.CallerStoreId
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -2988,9 +2997,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"7\n" +
+	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"_\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\"\x90\a\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
+	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\"\x90\a\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +

@@ -72,7 +72,8 @@ type NodeClient interface {
 	// BeginRecovery raises the store's recovery_id, once the steps of the previous
 	// recovery have ended. It answers ABORTED if the store has a higher one.
 	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*Empty, error)
-	// SetRecoveryTopology is SetTopology under a condition.
+	// SetRecoveryTopology is SetTopology under a condition. It also answers
+	// ABORTED if a store that the topology would fence has returned.
 	SetRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
 	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
@@ -353,7 +354,8 @@ type NodeServer interface {
 	// BeginRecovery raises the store's recovery_id, once the steps of the previous
 	// recovery have ended. It answers ABORTED if the store has a higher one.
 	BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error)
-	// SetRecoveryTopology is SetTopology under a condition.
+	// SetRecoveryTopology is SetTopology under a condition. It also answers
+	// ABORTED if a store that the topology would fence has returned.
 	SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error)
 	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
 	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.

@@ -328,6 +328,7 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	}
 	r := new(GetStatusRequest)
 	r.OmitReplicas = m.OmitReplicas
+	r.CallerStoreId = m.CallerStoreId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1313,6 +1314,9 @@ func (this *GetStatusRequest) EqualVT(that *GetStatusRequest) bool {
 		return false
 	}
 	if this.OmitReplicas != that.OmitReplicas {
+		return false
+	}
+	if this.CallerStoreId != that.CallerStoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2926,6 +2930,12 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallerStoreId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerStoreId))
+		i--
+		dAtA[i] = 0x11
 	}
 	if m.OmitReplicas {
 		i--
@@ -4844,6 +4854,9 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	_ = l
 	if m.OmitReplicas {
 		n += 2
+	}
+	if m.CallerStoreId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7552,6 +7565,16 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitReplicas = bool(v != 0)
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerStoreId", wireType)
+			}
+			m.CallerStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13611,6 +13634,16 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitReplicas = bool(v != 0)
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallerStoreId", wireType)
+			}
+			m.CallerStoreId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallerStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,25 @@
+package planner
+
+import "fmt"
+
+// RecoveryGap exceeds the changes of a membership, or of the topology, that a lost majority can
+// have committed without a survivor. A recovery raises their versions by it.
+const RecoveryGap = 1 << 16
+
+// IsSuperseded reports whether topologyVersion comes from a recovery that was to replace the
+// metadata group whose plan has planVersion. That plan may have advanced since.
+func IsSuperseded(planVersion, topologyVersion uint64) bool {
+	return topologyVersion > planVersion+RecoveryGap/2
+}
+
+// CheckPlanIsCurrent returns an error if a node has a topology that supersedes the plan. The caller must
+// then start no action: that topology fences intact stores, and every store that would replace them.
+func (p *Planner) CheckPlanIsCurrent() error {
+	for _, descriptor := range p.plan.Topology.Nodes {
+		if version := p.nodes[descriptor.Id].topologyVersion; IsSuperseded(p.plan.Topology.Version, version) {
+			return fmt.Errorf("node %d has topology version %d from a recovery, but the plan has version %d; repeat the recover command",
+				descriptor.Id, version, p.plan.Topology.Version)
+		}
+	}
+	return nil
+}
