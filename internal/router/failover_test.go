@@ -288,3 +288,44 @@ func TestSubmit_FollowsHintWithoutProbeWhenLeaderIsSilent(t *testing.T) {
 		requireAppliedBy(t, 3, f.sendWrite(1, 400*time.Millisecond))
 	})
 }
+
+func TestSubmit_ReplaysALongBacklogAtTwiceItsArrivalRate(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		const stepCount, stepWriteCount = 300, 4
+		f.Nodes[1].Process.PowerOff()
+		f.SetHandler(servertest.NewLeaderHandler(0))
+		for range stepCount {
+			f.submitWrites(1, stepWriteCount, 5*time.Second)
+			time.Sleep(time.Millisecond)
+		}
+		// The leader answers no write, so the oldest calls stay at the head of the shard's list.
+		arrivalTimes := make(chan time.Time, stepCount*stepWriteCount)
+		f.SetHandler(func(a servertest.Attempt) {
+			if a.NodeID == 3 && a.IsWrite() {
+				arrivalTimes <- time.Now()
+			} else {
+				servertest.NewLeaderHandler(3)(a)
+			}
+		})
+		firstTime := <-arrivalTimes
+		for index := 1; index < cap(arrivalTimes); index++ {
+			expectedDelay := time.Duration(index/stepWriteCount) * time.Millisecond / 2
+			require.WithinDuration(t, firstTime.Add(expectedDelay), <-arrivalTimes, 8*time.Millisecond, "write %d", index)
+		}
+	})
+}
+
+func TestSubmit_MovesABacklogToTheSuccessorThatAnotherShardHasFound(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Nodes[1].Process.PowerOff()
+		f.SetHandler(func(a servertest.Attempt) {
+			if a.Shard == 1 || a.IsWrite() {
+				servertest.NewLeaderHandler(3)(a)
+			}
+		})
+		responses := f.submitWrites(2, 2, 400*time.Millisecond)
+		requireAppliedBy(t, 3, f.sendWrite(1, 400*time.Millisecond))
+		requireAppliedBy(t, 3, <-responses)
+		requireAppliedBy(t, 3, <-responses)
+	})
+}

@@ -29,8 +29,9 @@ const (
 	disputeDuration = time.Second
 	// maxSharedProbeTime bounds how long a shard relies on the probes of others.
 	maxSharedProbeTime = 2 * time.Second
-	// replaySpeed paces the calls that waited for a leader: see adoptLeader.
-	replaySpeed = 2
+	// replaySpeed paces the calls that waited for a leader, and replayInterval separates the sweeps that send them: see adoptLeader.
+	replaySpeed    = 2
+	replayInterval = sweepInterval / 4
 	// relayDelay is how long a leader must be unusable before another node is
 	// asked to forward to it. relayDuration is how long that decision holds.
 	relayDelay    = 450 * time.Millisecond
@@ -142,26 +143,44 @@ func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv
 // arrival. Otherwise the last shard's oldest call would wait for the backlogs of all other shards.
 func (s *shard) adoptLeader(leader *link, now time.Duration) {
 	for c := s.head; c != nil && s.leader != leader; c = c.next {
-		if delay := min(c.startedAt-s.head.startedAt, wideSearchDelay)/replaySpeed - sweepInterval; delay > 0 {
+		if delay := min(c.startedAt-s.head.startedAt, wideSearchDelay)/replaySpeed - replayInterval; delay > 0 {
 			c.retryAt = max(c.retryAt, now+delay)
+			s.replayCursor, s.replayStartedAt = cmp.Or(s.replayCursor, c), now
 		}
 	}
-	if s.leader != nil && !s.leader.isUsable() {
-		s.leader.successor.Store(leader)
+	if s.leader != nil && !s.leader.isUsable() && s.leader.successor.Swap(leader) == nil {
+		s.router.requestSweep(now)
 	}
 	s.leader, s.relay = leader, nil
 	s.moveCalls(now, func(current *link) bool { return current != leader })
 }
 
-// assumeSuccessor saves the probe of a shard that had no call when its leader failed. The shards of a
-// copyset have one successor, and a wrong guess costs one redirect.
-func (s *shard) assumeSuccessor(c *call) {
-	if s.leader == nil || s.callCount > 1 || c.failureCount > 0 || c.state.Load() > 0 || s.relay != nil {
-		return
+// replayCalls sends the delayed calls that are due. A sweep alone visits only a part of a long list.
+func (s *shard) replayCalls(now time.Duration) {
+	for c := s.replayCursor; c != nil && c.startedAt <= s.replayStartedAt; c = c.next {
+		if c.retryAt > now {
+			s.replayCursor = c
+			return
+		}
+		if c.link == nil && c.getEndReason(now) == nil {
+			s.dispatchCall(c, now)
+		}
 	}
-	if successor := s.leader.successor.Load(); successor.isUsable() && slices.Contains(s.router.table.Load().getReplicas(s.id), successor.nodeID) {
-		s.leader = successor
+	s.replayCursor = nil
+}
+
+// guessSuccessor returns the leader that another shard of the failed node has found, once per failure, or nil. That saves
+// a probe, which would queue behind backlogs. The shards of a copyset have one successor, and a wrong guess costs one redirect.
+func (s *shard) guessSuccessor() *link {
+	if s.leader == nil || s.relay != nil {
+		return nil
 	}
+	successor, failedAt := s.leader.successor.Load(), s.leader.unusableSince.Load()
+	if !successor.isUsable() || failedAt == 0 || failedAt == s.guessedFailureAt || !slices.Contains(s.router.table.Load().getReplicas(s.id), successor.nodeID) {
+		return nil
+	}
+	s.guessedFailureAt = failedAt
+	return successor
 }
 
 // moveCalls dispatches the waiting calls, and those on a link that shouldLeave

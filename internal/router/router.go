@@ -6,7 +6,7 @@
 // itself cause another one, because under saturation that would multiply the
 // load. Instead the router sends one probe per shard to other replicas, and
 // moves the shard's requests only when another node proves to be the leader,
-// or a replica names one while theirs is unusable.
+// or, while theirs is unusable, a replica names one or another shard has found one.
 // While a shard has no known leader, its requests wait here.
 //
 // Lock order: shard.mutex, then link.mutex or Router.mutex. No callback runs
@@ -205,7 +205,7 @@ func (r *Router) getShard(id uint32) *shard {
 	if s := pointer.Load(); s != nil {
 		return s
 	}
-	s := &shard{router: r, id: id, nextSequence: 1}
+	s := &shard{router: r, id: id, nextSequence: 1, probeCursor: id}
 	if table := r.table.Load(); len(table.getReplicas(id)) > 0 {
 		s.leader = table.links[table.getReplicas(id)[0]]
 	}

@@ -33,6 +33,9 @@ type shard struct {
 	head, tail *call
 	// sweepCursor is the call at which the next sweep continues, or nil.
 	sweepCursor *call
+	// replayCursor is the oldest call that adoptLeader has delayed and no sweep has sent, or nil. It delayed none that started after replayStartedAt.
+	replayCursor    *call
+	replayStartedAt time.Duration
 	// heldHead and the heldCount-1 calls after it wait for room in the window.
 	heldHead     *call
 	heldCount    int
@@ -57,7 +60,10 @@ type shard struct {
 	probeDueAt time.Duration
 	// probeLatency is the lower latency of the last two probes.
 	probedAt, probeLatency, lastProbeLatency time.Duration
-	probeCursor                              uint32
+	// probeCursor starts at the shard ID, so that the probes of a node's shards ask different replicas.
+	probeCursor uint32
+	// guessedFailureAt is the link.unusableSince for which guessSuccessor has last returned a link.
+	guessedFailureAt int64
 }
 
 // addCall registers and dispatches a new call.
@@ -157,7 +163,10 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	}
 	if !s.leader.isUsable() {
 		s.leader.requestConnection()
-		s.assumeSuccessor(c)
+		// A sweep moves a backlog, because that needs pacing.
+		if s.callCount == 1 {
+			s.leader = cmp.Or(s.guessSuccessor(), s.leader)
+		}
 	}
 	switch {
 	case c.link != nil:
@@ -308,6 +317,9 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	}
 	if s.sweepCursor == c {
 		s.sweepCursor = c.next
+	}
+	if s.replayCursor == c {
+		s.replayCursor = c.next
 	}
 	s.callCount--
 	s.getLimiter(c.isRead).callCount.Add(-1)

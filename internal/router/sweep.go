@@ -63,17 +63,20 @@ func (r *Router) runSweeps() {
 		r.activeShards, r.sweepDueAt = r.activeShards[:0], 0
 		r.mutex.Unlock()
 
-		remaining, hasLongQueue := shards[:0], false
+		remaining, hasLongQueue, hasReplay := shards[:0], false, false
 		for _, s := range shards {
-			ended, isActive := s.sweepShard(now)
+			ended, isActive, isReplaying := s.sweepShard(now)
 			deliverResponses(ended)
+			hasReplay = hasReplay || isReplaying
 			hasLongQueue = hasLongQueue || s.readLimiter.callCount.Load()+s.writeLimiter.callCount.Load() >= longQueueCount
 			if isActive {
 				remaining = append(remaining, s)
 			}
 		}
 		r.mutex.Lock()
-		if r.sweepDelay = sweepInterval; !hasLongQueue {
+		if r.sweepDelay = sweepInterval; hasReplay {
+			r.sweepDelay = r.saturation.scaleTimeout(replayInterval, now)
+		} else if !hasLongQueue {
 			r.sweepDelay = r.saturation.scaleByLatency(sweepInterval)
 		}
 		if shards = remaining; len(shards) > 0 && r.sweepDueAt == 0 {
@@ -88,12 +91,16 @@ func (r *Router) runSweeps() {
 // Visiting all calls would make an overloaded client slower still. The oldest
 // calls are the first to expire or be late, so a sweep starts there, and then
 // visits the next part of the list.
-func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
+func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive, isReplaying bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.router.isClosed.Load() {
-		return nil, false
+		return nil, false, false
 	}
+	if successor := s.guessSuccessor(); successor != nil {
+		s.adoptLeader(successor, now)
+	}
+	s.replayCalls(now)
 	ended, resumption := s.sweepCalls(s.head, minSweptCount, now, nil)
 	if resumption != nil {
 		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(s.callCount/sweepsPerCycle, minSweptCount), now, ended)
@@ -104,7 +111,7 @@ func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
 		s.throttledRefusal = nil
 	}
 	s.isActive = s.head != nil || s.readLimiter.HasBacklog() || s.writeLimiter.HasBacklog()
-	return ended, s.isActive
+	return ended, s.isActive, s.replayCursor != nil
 }
 
 // sweepCalls visits calls from next on until idleLimit of them needed no action,
