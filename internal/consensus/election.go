@@ -11,6 +11,8 @@ import (
 // node liveness tells it when the leader is gone.
 type electionTimer struct {
 	ticksLeft int
+	// lossTicksLeft starts at the loss of a leader, and bounds how long requests wait for the first candidate.
+	lossTicksLeft int
 	// The counts are since the last known leader.
 	preVoteCount, termCount int
 	silentAudits            int
@@ -41,7 +43,7 @@ func (g *Group) refreshRole() {
 	switch {
 	case g.leaderID != 0 && (leaderChanged || termChanged):
 		g.election.preVoteCount, g.election.termCount, g.election.deferredPreVote = 0, 0, preVote{}
-		g.reads.needsRequest = true
+		g.election.lossTicksLeft, g.reads.needsRequest = 0, true
 	case g.leaderID == 0 && termChanged:
 		// The time doubles with each failure, so that slow syncs cannot prevent all elections.
 		ticks := min(retryTicks<<min(g.election.termCount, 8), 2*stableTicks)
@@ -110,7 +112,10 @@ func (g *Group) tickElection() (busy bool) {
 			return false
 		}
 		g.forgetLeader()
-	} else if g.election.ticksLeft--; g.election.ticksLeft <= 0 {
+		return true
+	}
+	g.election.lossTicksLeft = max(g.election.lossTicksLeft-1, 0)
+	if g.election.ticksLeft--; g.election.ticksLeft <= 0 {
 		g.startCampaign()
 	}
 	return true
@@ -121,6 +126,7 @@ func (g *Group) forgetLeader() {
 	if g.role != raft.StateFollower || g.leaderID == 0 {
 		return
 	}
+	g.election.lossTicksLeft = retryTicks / 2
 	_ = g.loadLibrary().ForgetLeader()
 	g.refreshRole()
 	if request := g.election.deferredPreVote; request.from != 0 {
@@ -143,6 +149,12 @@ func (g *Group) GetCandidateNodeID() uint32 {
 		return candidate.nodeID
 	}
 	return 0
+}
+
+// AwaitsElection reports whether this replica is a candidate, or has just lost its leader and expects a candidate.
+// A redirect would then name no node, and the client would have to poll for the result.
+func (g *Group) AwaitsElection() bool {
+	return g.role == raft.StateCandidate || g.election.lossTicksLeft > 0 && g.GetCandidateNodeID() == 0 && g.HasLiveMajority()
 }
 
 func (g *Group) handleVoteRequest(sender *member, m *wire.Message) {

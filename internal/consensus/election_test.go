@@ -10,7 +10,7 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-// No test here calls Tick: an election that follows a lost connection waits for no timeout.
+// No election here needs Tick: one that follows a lost connection waits for no timeout.
 
 // newFailoverGroup returns five voters, of which node 1 leads, and the others in the order in which they campaign.
 func newFailoverGroup(t *testing.T) (g *testGroup, successorIDs []uint32) {
@@ -120,4 +120,45 @@ func TestFollower_NamesTheCandidateUntilItsFirstEntry(t *testing.T) {
 	g.hosts[2].replica.broadcastHeartbeat()
 	g.runUntilIdle(deliverAll)
 	require.Zero(t, g.hosts[1].replica.GetCandidateNodeID())
+}
+
+func TestFollower_AwaitsTheElectionUntilItKnowsACandidate(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	follower := g.hosts[successorIDs[3]].replica
+	require.False(t, follower.AwaitsElection())
+	g.downNodeIDs = []uint32{1}
+	g.reportLoss(1, successorIDs[3])
+	require.True(t, follower.AwaitsElection())
+	for _, nodeID := range successorIDs[:3] {
+		g.hosts[nodeID].replica.HandlePeerChange(testLink{g, 1}, false)
+	}
+	g.runUntilIdle(func(m wire.Message) bool { return m.To != 1 && !IsFromLeader(m.Kind) })
+	require.Equal(t, successorIDs[0], follower.GetCandidateNodeID())
+	require.False(t, follower.AwaitsElection())
+}
+
+// The other voters still know the leader, so no election follows.
+func TestFollower_AwaitsAnElectionForAtMostTwoTicks(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	follower := g.hosts[successorIDs[0]].replica
+	g.reportLoss(1, successorIDs[0])
+	for range 2 {
+		require.True(t, follower.AwaitsElection())
+		follower.Tick()
+	}
+	require.False(t, follower.AwaitsElection())
+}
+
+// The test host loads no entry from disk.
+func TestLeader_KeepsItsFirstEntriesInMemoryForASlowFollower(t *testing.T) {
+	g := newTestGroup(t, 3)
+	leader := g.hosts[1].replica
+	leader.log.retainTicks = 0
+	g.startCampaign(1)
+	g.runUntilIdle(connectNodes(1, 2))
+	g.submitOperation(1, "committed without node 3")
+	g.runUntilIdle(connectNodes(1, 2))
+	leader.broadcastHeartbeat()
+	g.runUntilIdle(deliverAll)
+	require.Equal(t, leader.GetLastIndex(), g.hosts[3].replica.GetLastIndex())
 }

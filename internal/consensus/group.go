@@ -25,6 +25,8 @@ const (
 	maxAppendBytes   = 512 << 10
 	maxInflightBytes = 2 << 20
 	maxInflightCount = 512
+	// congestedAppendBytes replaces these limits while a follower catches up over a congested link.
+	congestedAppendBytes = 8 << 10
 )
 
 // Scratch is reusable memory. The replicas of one worker share it.
@@ -173,9 +175,6 @@ func (g *Group) IsLeader() bool { return g.leader != nil }
 
 // IsReadyLeader reports whether the replica leads, and has applied an entry of its term.
 func (g *Group) IsReadyLeader() bool { return g.leader != nil && g.leader.isReady }
-
-// IsCandidate reports whether the replica has requested votes for its term.
-func (g *Group) IsCandidate() bool { return g.role == raft.StateCandidate }
 
 // HasLeader reports whether the replica knows the leader of its term.
 func (g *Group) HasLeader() bool { return g.leaderID != 0 }

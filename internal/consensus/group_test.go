@@ -30,6 +30,7 @@ type testGroup struct {
 	random     *rand.Rand
 	// downNodeIDs have no connection to any node.
 	downNodeIDs []uint32
+	isCongested bool
 	// usesOnlyLibrary keeps followers from bypassing the library.
 	usesOnlyLibrary, processesEachMessage bool
 	now                                   time.Duration
@@ -84,6 +85,7 @@ func (l testLink) GetNodeID() uint32         { return l.nodeID }
 func (l testLink) GetStream(uint32) *Stream  { return nil }
 func (l testLink) Require()                  {}
 func (l testLink) GetFlags() transport.Flags { return transport.FlagCompares }
+func (l testLink) IsCongested() bool         { return l.group.isCongested }
 func (l testLink) IsSuspect() bool           { return false }
 
 func (h *testHost) GetFormatVersion() uint32 { return format.CurrentVersion }

@@ -20,6 +20,8 @@ type Link interface {
 	GetLiveStoreID() uint64
 	GetFlags() transport.Flags
 	IsSuspect() bool
+	// IsCongested reports whether messages are queued faster than the connection sends them.
+	IsCongested() bool
 }
 
 // Host does a replica's I/O. No method blocks, and none calls back into the

@@ -47,6 +47,8 @@ func (g *Group) beginLeadership() {
 	for index := range g.members {
 		g.members[index].progress = newProgress(g.leader.firstIndex)
 	}
+	// The faster followers commit entries before the slower ones have answered the first probe.
+	g.log.retainTicks = max(g.log.retainTicks, retryTicks)
 	g.appendEntry(raftpb.EntryNormal, nil)
 	g.machine.BeginLeadership()
 	g.host.RecordElection(g.election.transferTerm == g.term)

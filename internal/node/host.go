@@ -16,8 +16,8 @@ import (
 const (
 	// loadBytes is the size of one read of entries for a lagging follower.
 	loadBytes = 512 << 10
-	// maxLoadCount bounds a worker's concurrent reads of entries.
-	maxLoadCount = 4
+	// maxLoadCount bounds a worker's concurrent reads of entries. Each takes a core, and more would leave none to the workers.
+	maxLoadCount = 1
 	// A replica is throttled, and then full, at these shares of its limits.
 	throttledPercent, fullPercent = 100, 125
 )

@@ -53,6 +53,7 @@ func (h *testHost) GetNodeID() uint32                  { return h.nodeID }
 func (h *testHost) Require()                           {}
 func (h *testHost) GetLiveStoreID() uint64             { return testStoreID }
 func (h *testHost) GetFlags() transport.Flags          { return 0 }
+func (h *testHost) IsCongested() bool                  { return false }
 func (h *testHost) IsSuspect() bool                    { return false }
 
 func (h *testHost) GetLink(nodeID uint32) consensus.Link { return h.group.hosts[nodeID] }
@@ -180,4 +181,19 @@ func TestDeactivate_AnswersProposedWriteAsUnknownAndRedirectsUnconfirmedRead(t *
 	require.Len(t, responses, 2)
 	require.Equal(t, request.Unknown, responses[0].Outcome)
 	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_NOT_LEADER, responses[1].Error.Code)
+}
+
+func TestFollower_HoldsARequestUntilItCanNameTheCandidate(t *testing.T) {
+	g := newTestGroup(t, 3)
+	for _, h := range g.hosts[2:] {
+		h.replica.SetPreferredNode(2, false)
+		h.replica.HandlePeerChange(g.hosts[1], false)
+	}
+	follower := g.hosts[3]
+	follower.replica.SubmitTask(newTestTask(""))
+	follower.replica.StartTasks(testQuotaBytes)
+	require.Empty(t, follower.responses)
+	g.runUntilIdle(func(m wire.Message) bool { return m.To != 1 && !consensus.IsFromLeader(m.Kind) })
+	require.Len(t, follower.responses, 1)
+	require.EqualValues(t, 2, follower.responses[0].Error.LeaderNodeId)
 }

@@ -121,7 +121,7 @@ func (s *Shard) startTask(task *Task) {
 	case consistency == onelogv1.Consistency_CONSISTENCY_FOLLOWER && s.IsServing() && s.leader == nil && s.HasLeader():
 		task.Trace.enterStage(StageReadConfirmation)
 		s.awaitReadIndex(task)
-	case s.leader == nil && !s.IsCandidate():
+	case s.leader == nil && !s.AwaitsElection():
 		s.redirectTask(task, 0)
 	case s.leader != nil && !s.HasLiveMajority():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority, fmt.Sprintf("shard %d has no live majority", s.GetShard())))
@@ -160,7 +160,7 @@ func (s *Shard) dropTask(task *Task) {
 // mustWait reports whether the replica expects to take writes soon, but cannot now.
 func (s *Shard) mustWait() bool {
 	if s.leader == nil {
-		return s.IsActive() && s.IsCandidate()
+		return s.IsActive() && s.AwaitsElection()
 	}
 	return s.leader.evaluator == nil || s.IsTransferring() || s.IsThrottled() || s.getTime() == 0
 }

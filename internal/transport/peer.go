@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// congestedQueueBytes keeps a connection busy between two cycles of a worker.
+const congestedQueueBytes = 1 << 20
+
 // Peer is another node. All methods are concurrent and do not block.
 type Peer struct {
 	transport *Transport
@@ -63,6 +66,12 @@ func (p *Peer) GetLiveStoreID() uint64 {
 func (p *Peer) IsSuspect() bool {
 	c := p.connection.Load()
 	return c == nil || (c.isSilent.Load() && !c.socket.HasActivity())
+}
+
+// IsCongested reports whether more than congestedQueueBytes wait for room in the socket.
+func (p *Peer) IsCongested() bool {
+	c := p.connection.Load()
+	return c != nil && c.socket.GetUnsentSize() > congestedQueueBytes
 }
 
 // IsVerified reports whether the peer is connected, and has no evidence of an old disk.

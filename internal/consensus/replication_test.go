@@ -1,0 +1,30 @@
+package consensus
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/wire"
+)
+
+func TestLeader_SendsOneSmallAppendAtATimeOverACongestedLink(t *testing.T) {
+	g, leader := newLedGroup(t)
+	const entrySize = 1 << 10
+	for range 4 * maxLagEntries {
+		g.submitOperation(1, strings.Repeat("x", entrySize))
+		g.runUntilIdle(connectNodes(1, 2))
+	}
+	g.isCongested = true
+	follower, maxUnacknowledgedCount := leader.findMember(3), uint64(0)
+	leader.broadcastHeartbeat()
+	g.runUntilIdle(func(m wire.Message) bool {
+		if m.To == 3 && len(m.Entries) > 0 && m.Index+1+maxLagEntries < m.Commit {
+			maxUnacknowledgedCount = max(maxUnacknowledgedCount, m.Index+uint64(len(m.Entries))-follower.Match)
+		}
+		return true
+	})
+	require.EqualValues(t, congestedAppendBytes/entrySize, maxUnacknowledgedCount)
+	require.Equal(t, leader.GetLastIndex(), follower.Match)
+}
