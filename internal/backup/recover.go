@@ -185,7 +185,9 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 func hasRunningMajority(survey *cluster.Survey, shardID uint32) bool {
 	report := &survey.Shards[shardID]
 	return planner.HasMajority(report.Membership, func(member *nodev1.Member) bool {
-		return report.FindReplica(member) != nil && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
+		// A replica in a store that its membership does not name gets no comparison requests, so it may never catch up.
+		replica, isInNamedStore := report.FindReplica(member), survey.Statuses[member.NodeId].GetNode().GetStoreId() == member.StoreId
+		return replica != nil && (isInNamedStore || replica.CaughtUp) && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
 	})
 }
 

@@ -1,0 +1,30 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func TestPlanFromSurvey_CountsOnlyVotersInTheStoreOfTheirMembership(t *testing.T) {
+	const storeID = 7
+	descriptor := &nodev1.NodeDescriptor{Id: 1, StoreId: storeID}
+	topology := &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{descriptor}}
+	status := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_ACTIVE, Node: descriptor}
+	for shardID, memberStoreID := range []uint64{storeID, storeID, storeID + 2} {
+		membership := &nodev1.Membership{Version: 1, Members: []*nodev1.Member{{ReplicaId: 1, NodeId: 1, StoreId: memberStoreID}}}
+		topology.Shards = append(topology.Shards, &nodev1.Placement{NodeIds: []uint32{1}})
+		status.Replicas = append(status.Replicas, &nodev1.ReplicaStatus{ShardId: uint32(shardID), ReplicaId: 1, Membership: membership})
+	}
+	statuses := map[uint32]*nodev1.NodeStatus{1: status}
+	survey := &cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)}
+	recovery, err := planFromSurvey(t.Context(), survey, RecoveryOptions{}, false, nil)
+	require.NoError(t, err)
+	require.Len(t, recovery.Shards, 1)
+	require.EqualValues(t, 2, recovery.Shards[0].ShardID)
+	require.Equal(t, SourceReplica, recovery.Shards[0].Source)
+}
