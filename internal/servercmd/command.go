@@ -77,10 +77,12 @@ configuration file (data-dir: VALUE). Flags override the environment, which over
 			}
 			options.configureRuntime()
 			options.restrictDataDirectory()
+			fs := disk.NewPinnedFS(options.config.Node.DataDirectory, node.LogName, node.TablesName)
+			options.config.Node.FS = fs
 			if err := prepare(&options.config); err != nil {
 				return err
 			}
-			return daemon.Run(command.Context(), options.config)
+			return runDaemon(command.Context(), options.config, fs)
 		},
 	}
 	options.addFlags(command.Flags())
@@ -140,7 +142,7 @@ func (o *serverOptions) completeConfig() (err error) {
 	if err != nil {
 		return err
 	}
-	config.Node.FS, config.Node.Network, config.Node.Clock = disk.NewOS(), network.TCP{}, clock.System{}
+	config.Node.Network, config.Node.Clock = network.TCP{}, clock.System{}
 	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime = getCoreBusyTime, getMachineBusyTime
 	config.OpenFileLimit = getOpenFileLimit()
 	if config.Node.Marker, err = marker.Map(markerDirectory, config.Node.PeerListenAddress); err != nil {
