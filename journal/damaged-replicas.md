@@ -18,8 +18,8 @@ The log holds effects, so the memtable has the newest record of every key that c
 are right beneath it. The replica is never suspended, and Raft sees nothing. Pieces from several sources at different indexes are right too, so replicas that are all damaged
 at different keys repair each other. The commit index is stored first, so that a restart applies at least the newest piece's index.
 
-The hold can throttle a hot shard's replica during a long transfer. A source serves one repair per shard, and so at most the smaller of the intact and the damaged count
-are held: two of five. A node repairs one replica at a time, so one hold cannot exhaust a worker's budget.
+The hold can throttle a hot shard's replica during a long transfer. A source serves one repair per shard. While only intact sources are read, at most the smaller of the
+intact and the damaged count transfer at once: two of five. If all replicas are damaged, each is a source too, so all five can be held, and the shard itself can be throttled. A node repairs one replica at a time, so one hold cannot exhaust a worker's budget.
 
 A replica whose state key or unflushed entries are unreadable at a start has no membership, and cannot vote. Its repair needs no leader, and replays its own log on top of the
 snapshot. A mutation that resets that log instead loses an acknowledged write in the test with four such replicas.
