@@ -30,7 +30,7 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 	flags := addAdminFlags(command, transferTimeout)
 	set := command.Flags()
 	lostNodes := set.StringSlice("lost-nodes", nil, "IDs of the unreachable nodes whose data is gone")
-	backupPath := set.String("backup", "", "backup directory, for shards without a surviving replica")
+	backupPath := set.String("backup", "", "backup directory, for shards without an intact surviving replica")
 	var options backup.RecoveryOptions
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false, "confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
@@ -92,6 +92,11 @@ func printRecovery(command *cobra.Command, flags *clientFlags, recovery *backup.
 			source += fmt.Sprintf(" on node %d", shard.SourceNodeID)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", shard.ShardID, source, shard.Index, formatIDs(shard.NodeIDs))
+	}
+	for _, shard := range recovery.Shards {
+		if len(shard.DamagedNodeIDs) > 0 {
+			fmt.Fprintf(table, "Shard %d discards its damaged replicas on nodes %s, which may have later writes.\n", shard.ShardID, formatIDs(shard.DamagedNodeIDs))
+		}
 	}
 	if slices.ContainsFunc(recovery.Shards, func(shard backup.ShardRecovery) bool { return shard.RefusesWrites }) {
 		fmt.Fprintln(table, "A shard with too few voters refuses writes until the lost nodes are replaced, or set-replicas lowers the replica count.")

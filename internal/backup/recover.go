@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
@@ -42,6 +45,8 @@ type ShardRecovery struct {
 	SourceNodeID uint32 `json:"source_node_id,omitempty"`
 	// Index is the last log entry that is kept.
 	Index uint64 `json:"index"`
+	// DamagedNodeIDs have damaged replicas that are discarded, although their logs may be longer.
+	DamagedNodeIDs []uint32 `json:"damaged_node_ids,omitempty"`
 	// NodeIDs are the voters of the new membership.
 	NodeIDs []uint32 `json:"node_ids"`
 	// RefusesWrites is set if those are too few for the replica count.
@@ -67,7 +72,7 @@ type Recovery struct {
 type RecoveryOptions struct {
 	// LostNodeIDs are the unreachable nodes that the recovery does not wait for.
 	LostNodeIDs []uint32
-	// Backup may be nil, and is used only for shards without any surviving replica.
+	// Backup may be nil, and is used only for shards without an intact surviving replica.
 	Backup *Directory
 	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
 	AcceptsUnidentifiedBackup bool
@@ -154,14 +159,13 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 		valid := survey.Topology.FindValidReplicas(shardID)
 		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId())
 		firstReplicaID := max(highestNumber+planner.RecoveryGap, uint64(time.Now().Unix()))
+		survivor := chooseSurvivor(report, manifest != nil)
 		switch {
 		case len(shard.NodeIDs) == 0:
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
 		case shardID == keyspace.MetadataShard:
 			shard.Source = SourceTopology
-		case report.Membership != nil:
-			// Only a replica that has loaded its state reports a membership.
-			survivor := chooseSurvivor(report)
+		case survivor.Status != nil:
 			shard.Source, shard.SourceNodeID, shard.Index = SourceReplica, survivor.NodeID, survivor.Status.LastIndex
 		case manifest == nil:
 			return nil, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
@@ -175,6 +179,11 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 			}
 			shard.Source, shard.Index, shard.versionGap = SourceBackup, file.Index, manifest.computeVersionGap()
 		}
+		for _, replica := range report.Replicas {
+			if replica.Status.Damage != "" && replica.NodeID != shard.SourceNodeID {
+				shard.DamagedNodeIDs = append(shard.DamagedNodeIDs, replica.NodeID)
+			}
+		}
 		shard.membership = createMembership(survey.Topology, shard.NodeIDs, firstReplicaID)
 		shard.RefusesWrites = shardID != keyspace.MetadataShard && !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
 		recovery.Shards = append(recovery.Shards, shard)
@@ -182,22 +191,28 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 	return recovery, nil
 }
 
+// hasRunningMajority omits the replicas that are not loaded, which report no membership and do not vote.
 func hasRunningMajority(survey *cluster.Survey, shardID uint32) bool {
 	report := &survey.Shards[shardID]
 	return planner.HasMajority(report.Membership, func(member *nodev1.Member) bool {
 		// A replica in a store that its membership does not name gets no comparison requests, so it may never catch up.
 		replica, isInNamedStore := report.FindReplica(member), survey.Statuses[member.NodeId].GetNode().GetStoreId() == member.StoreId
-		return replica != nil && (isInNamedStore || replica.CaughtUp) && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
+		return replica.GetMembership() != nil && (isInNamedStore || replica.CaughtUp) && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
 	})
 }
 
 // chooseSurvivor returns the replica that Raft would elect: the one whose last
 // entry has the highest term, and then the highest index. Among equal logs it prefers an intact replica.
-func chooseSurvivor(report *planner.ShardReport) planner.Replica {
-	// The terms of a replica that an earlier recovery replaced are not comparable.
+// With hasBackup it omits damaged replicas, whose copy would fail. The result is zero if no replica remains.
+func chooseSurvivor(report *planner.ShardReport, hasBackup bool) planner.Replica {
 	current := slices.DeleteFunc(slices.Clone(report.Replicas), func(replica planner.Replica) bool {
-		return replica.Status.Membership.GetVersion()+planner.RecoveryGap <= report.Membership.GetVersion()
+		// The terms of a replica that an earlier recovery replaced are not comparable.
+		isReplaced := replica.Status.Membership.GetVersion()+planner.RecoveryGap <= report.Membership.GetVersion()
+		return isReplaced || replica.Status.Membership == nil || hasBackup && replica.Status.Damage != ""
 	})
+	if len(current) == 0 {
+		return planner.Replica{}
+	}
 	return slices.MaxFunc(current, func(a, b planner.Replica) int {
 		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex),
 			cmp.Compare(len(b.Status.Damage), len(a.Status.Damage)))
@@ -246,8 +261,7 @@ func checkNodesAreLost(survey *cluster.Survey, shardID uint32, lostNodeIDs []uin
 		nodeIDs = append(nodeIDs, member.NodeId)
 	}
 	for _, nodeID := range nodeIDs {
-		status := survey.Statuses[nodeID]
-		mayReturn := survey.Failures[nodeID] != nil || status.GetState() == nodev1.NodeStatus_STATE_STARTING
+		mayReturn := survey.Failures[nodeID] != nil || survey.Statuses[nodeID].GetState() == nodev1.NodeStatus_STATE_STARTING
 		if mayReturn && !slices.Contains(lostNodeIDs, nodeID) {
 			return fmt.Errorf("shard %d has no majority, and its node %d %w: start that node, or name it as lost", shardID, nodeID, errNodeNotRunning)
 		}
@@ -303,6 +317,9 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 		var progress transferProgress
 		if err := cluster.Retry(ctx, func() error {
 			_, err := copyShard(ctx, client, r.survey.GetAddress(shard.SourceNodeID), request, source, &progress)
+			if status.Code(err) == codes.DataLoss {
+				return retry.MarkPermanent(fmt.Errorf("the replica on node %d is damaged: %w; plan again with --backup to discard it", shard.SourceNodeID, err))
+			}
 			return markFinalRefusal(err)
 		}); err != nil {
 			return err

@@ -458,3 +458,71 @@ func TestRepairAtTheStart_SurvivesACrashAtEveryOperation(t *testing.T) {
 		c.verifyRecovery(target)
 	})
 }
+
+func (s *simulation) recoverWithOptions(options backup.RecoveryOptions) (recovery *backup.Recovery, err error) {
+	err = s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) (err error) {
+		recovery, err = backup.Recover(ctx, admin, options, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
+		require.NoError(s.t, ctx.Err())
+		return err
+	})
+	return recovery, err
+}
+
+func TestRecover_UsesTheBackupForADamagedSurvivor(t *testing.T) {
+	runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		records, survivor := s.storeRecords(testedShard), s.nodes[0]
+		s.stopWorkload()
+		directory := backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}
+		require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+			_, err := backup.Create(ctx, admin, directory, nil)
+			return err
+		}))
+		survivor.restartWithFlippedBits(records[storedKeyCount/2])
+		s.waitUntilBalanced()
+		var options backup.RecoveryOptions
+		for _, machine := range s.nodes[1:] {
+			options.LostNodeIDs = append(options.LostNodeIDs, machine.id)
+		}
+		s.loseMajority(s.nodes[1:]...)
+		time.Sleep(5 * time.Second)
+		_, err := s.recoverWithOptions(options)
+		require.ErrorContains(s.t, err, "plan again with --backup")
+		survivor.waitUntilDamaged()
+
+		options.Backup = &directory
+		recovery, err := s.recoverWithOptions(options)
+		require.NoError(s.t, err)
+		for _, shard := range recovery.Shards {
+			require.Equal(s.t, shard.ShardID == testedShard, shard.Source == backup.SourceBackup)
+			require.Equal(s.t, shard.ShardID == testedShard, slices.Equal(shard.DamagedNodeIDs, []uint32{survivor.id}))
+		}
+		s.requireRecords(records)
+		s.startNodes()
+	})
+}
+
+// No repair can write its tables, so three replicas stay unloaded.
+func TestRecover_CountsNoUnloadedReplicaTowardTheMajority(t *testing.T) {
+	runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		records := s.storeRecords(testedShard)
+		s.stopWorkload()
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		for _, machine := range s.nodes[:3] {
+			machine.flipBitInStates(testedShard)
+			machine.setInterceptor(func(operation simdisk.Operation) error {
+				if isInstallation(operation) && isCalledFrom("(*repair).") {
+					return io.ErrShortWrite
+				}
+				return nil
+			})
+		}
+		s.startNodes()
+		time.Sleep(5 * time.Second)
+		s.monitor.allowRecovery()
+		recovery, err := s.recoverWithOptions(backup.RecoveryOptions{})
+		require.NoError(s.t, err)
+		require.Len(s.t, recovery.Shards, 1)
+		require.ElementsMatch(s.t, []uint32{s.nodes[0].id, s.nodes[1].id, s.nodes[2].id}, recovery.Shards[0].DamagedNodeIDs)
+		s.requireRecords(records)
+	})
+}
