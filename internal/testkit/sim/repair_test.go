@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -187,6 +188,20 @@ func flipBitInLogRecord(t *testing.T, machine *simNode, marker string) {
 	require.Positive(t, flipCount)
 }
 
+// hasUnsealedRecord reports whether marker is in a frame that the next start scans, where damage has no known shard.
+func (n *simNode) hasUnsealedRecord(marker string) bool {
+	t, mount := n.simulation.t, n.getDisk().Clone().Mount()
+	report, err := logstore.Inspect(mount, dataDirectory+"/log")
+	require.NoError(t, err)
+	return slices.ContainsFunc(report.Files, func(segment logstore.FileReport) bool {
+		file, err := mount.Open(dataDirectory + "/log/" + segment.Name)
+		require.NoError(t, err)
+		frames, err := io.ReadAll(io.LimitReader(file, segment.DataBytes))
+		require.NoError(t, err)
+		return (segment.State == "active" || segment.State == "full") && bytes.Contains(frames, []byte(marker))
+	})
+}
+
 func removePath(path string) corruption {
 	return func(t *testing.T, machine *simNode, _ string) {
 		require.NoError(t, machine.getDisk().Mount().RemoveAll(dataDirectory+path))
@@ -223,16 +238,17 @@ func TestCorruption_OfTwoReplicasIsRepairedAndNeverReturned(t *testing.T) {
 				}
 				s.applyRequest(newPut(key, marker))
 				time.Sleep(200 * time.Millisecond)
+				isConfined := map[*simNode]bool{}
 				for machine := range storeIDs {
 					machine.crashProcess(simdisk.PowerLoss)
+					isConfined[machine] = name == "table" || name == "log_record" && !machine.hasUnsealedRecord(marker)
 					corrupt(s.t, machine, marker)
 					machine.heldShard.Store(noShard)
 				}
 				s.startNodes()
 				stopReads := s.watchReads(key, marker, s.nodes...)
 				for machine, storeID := range storeIDs {
-					// A log record's shard is known if its segment is sealed.
-					if name == "table" || name == "log_record" && machine.isStoreKept(storeID) {
+					if isConfined[machine] {
 						s.scrubUntilRepaired()
 						require.True(s.t, machine.isStoreKept(storeID))
 						machine.requireCounterAtLeast(repairCounter, 1)
