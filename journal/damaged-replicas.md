@@ -45,6 +45,9 @@ Blocking the failed compaction, so that Pebble picks others, was rejected: it wo
 - A replica that was not loaded had no flushed index, so its whole retained log counted as unflushed: 2.2 MB against a budget of 0.5 MB in one random schedule of 100.
   The log now infers the index from what it has not moved aside.
 - A member without a replica counted as an intact source, so four replicas with different damage never repaired each other after the fifth had lost its disk.
+- A peer's snapshot was assumed to cover a damaged log record. The commit index is stored only with the next append, so after a power loss on all nodes no snapshot has a shard's
+  last entry. With that record damaged on three of five nodes, no leader was ever elected to commit it. The repair now copies the entry from a peer's log by its index and term.
+- `recover` counted replicas that were not loaded toward the majority, and retried the copy of a damaged survivor until its timeout, even with a backup.
 - A refusal for one key made the Go client forget the shard's leader, and a damaged probe key would have hidden that leader from every client.
 
 ## Not confined

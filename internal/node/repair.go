@@ -19,6 +19,7 @@ import (
 	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -303,21 +304,27 @@ type unloadedTarget struct {
 	// entries follow index, which is 0 until a state is accepted.
 	index   uint64
 	entries []*raftpb.Entry
+	// damagedIndex is the last index whose local record has failed its checksum, or 0.
+	damagedIndex uint64
 }
 
 // acceptState reads the entries, which the replica may have acknowledged. A state that
 // its log lacks is committed, so it contradicts or covers all of them.
-func (t *unloadedTarget) acceptState(_ context.Context, state *nodev1.AppliedState) error {
+func (t *unloadedTarget) acceptState(ctx context.Context, state *nodev1.AppliedState) error {
 	if t.index == state.Index {
 		return nil
 	} else if t.index != 0 {
 		return fmt.Errorf("the source is at index %d, expected %d", state.Index, t.index)
 	}
-	log := t.worker.store.log
-	stored := log.GetShards()[t.shard]
+	s := t.worker.store
+	stored := s.log.GetShards()[t.shard]
 	var entries []*raftpb.Entry
 	for next := state.Index + 1; containsEntry(stored, state.Index, state.Term) && next <= stored.LastIndex; {
-		batch, err := log.ReadEntries(t.shard, next, stored.LastIndex+1, loadBytes)
+		batch, err := s.readIntactEntries(t.shard, next, stored.LastIndex+1)
+		if errors.Is(err, logstore.ErrChecksum) {
+			batch, err = s.fetchEntries(ctx, t.shard, stored, next, state.Membership)
+			t.damagedIndex = next
+		}
 		if err != nil {
 			return err
 		}
@@ -349,6 +356,8 @@ func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.In
 			w.store.reportDamage(err)
 			return struct{}{}, err
 		}
+		// The damaged record stays in the log, where no start reads it after a flush.
+		hosted.space.dueIndex = t.damagedIndex
 		w.markDirty(hosted)
 		w.activateReplicas()
 		return struct{}{}, nil

@@ -149,6 +149,9 @@ func (v *service) ReadReplica(request *nodev1.ReplicaRequest, stream nodev1.Node
 
 func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node_ReadLogTailServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		if request.Repair != nil {
+			return nil, s.sendStoredEntries(request, stream.Send)
+		}
 		return nil, s.sendLogTail(ctx, request, stream.Send)
 	})
 	return err

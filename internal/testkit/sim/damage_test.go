@@ -396,6 +396,32 @@ func TestLogRecords_DamagedOnAllNodesAreRepairedAtTheStart(t *testing.T) {
 	})
 }
 
+// The intact replicas have not stored the commit of their last entry, so their snapshots lack it.
+func TestLogRecords_DamagedAfterTheStoredCommitIndexAreCopiedFromAPeer(t *testing.T) {
+	runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		const shard = 2
+		s.stopWorkload()
+		s.waitUntilBalanced()
+		records := s.storeLogRecords(slices.Repeat([]uint32{shard}, len(s.nodes)))
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		for _, machine := range s.nodes[:3] {
+			machine.flipBitInValue(isLogFile, records[len(records)-1].value)
+		}
+		s.healAll()
+		s.requireRecords(records)
+		s.waitUntilHealthy()
+
+		// Each repaired replica flushes the entry, so no later start reads the damaged record.
+		time.Sleep(5 * time.Second)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.startNodes()
+		s.requireRecords(records)
+		for _, status := range s.waitUntilBalanced().statuses {
+			require.Zero(s.t, status.Counters[repairCounter])
+		}
+	})
+}
+
 // A follower's catch-up reads the record.
 func TestLogRecords_DamagedOnAllRunningNodesNeedNoRepair(t *testing.T) {
 	options := newDamageOptions()

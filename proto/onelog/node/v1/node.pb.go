@@ -2530,7 +2530,7 @@ type ReplicaRequest struct {
 	ShardId   uint32                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,3,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Index     uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	// ReadReplica only: the caller repairs its own replica.
+	// The caller repairs its own replica.
 	Repair        *Repair `protobuf:"bytes,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -81,6 +81,7 @@ type NodeClient interface {
 	// ReadReplica streams a snapshot of a replica, once that has applied the index.
 	ReadReplica(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
+	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
@@ -363,6 +364,7 @@ type NodeServer interface {
 	// ReadReplica streams a snapshot of a replica, once that has applied the index.
 	ReadReplica(*ReplicaRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
+	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
