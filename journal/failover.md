@@ -57,7 +57,7 @@ pauses, and 373 to 413 ms with the hints. These are the longest writes of six pa
 | 3 | 389 to 514 | 369 to 393 |
 | 2, chosen | 367 to 428 | 373 to 388 |
 
-`docs/failures.md` has the final figures. Three things remain:
+Three things remained, and the [second round](#second-round) has later figures:
 
 - **A kill is noticed only after 55 to 100 ms,** because Linux closes a process's sockets after it has released the address space. In a test program the
   time from SIGKILL to the end of the stream was 1 to 2 ms, 60 to 93 ms with an AIO context, and 65 to 77 ms with 500 MB of memory instead. The two add up. The rest of
@@ -97,6 +97,56 @@ host, which Linux repeats every 2 s. Figures for kills and restarts on such mach
 
 `io_uring` would therefore save about 60 ms, but it was not built. The wait is also what keeps the data directory locked until a write in progress has ended. As I read the kernel, a ring is released after the exit, so such a write could land
 after the next process has recovered the log, unless the ring holds the lock. Its completions also run on the thread that submitted them, which a goroutine may have left. Both need tests with real disks first.
+
+## Second round
+
+Traced builds logged each election step, probe, late write and slow cycle, on 5 machines at 27,800 writes/s and on 45 at 250,000. The machines had 4 vCPUs, a round trip of 2 to 3 ms and no TLS.
+Single machines lost up to 2.6 vCPUs to steal. Each run had a new cluster and a warm-up of under 30 s, so heaps were still growing. A pause or an outage lasted 3 s.
+
+### Causes
+
+The changes were added in this order, and none was measured alone.
+
+| Finding in the trace | Change | Trace afterwards |
+|---|---|---|
+| A follower without a leader answered probes with no hint, so the client waited for its next sweep. All shards then probed the same replica, and if that was the new leader, behind the backlogs. Finding the leader of 167 shards took 41 ms | The follower holds requests until it has voted, for at most two ticks. Shards probe different replicas, and the first successor takes all backlogs | 2 to 4 ms, unless the election gives shards to several nodes |
+| A sweep visits 8 calls at the head and a sixteenth of the list. The hot shard's oldest calls left 105 ms after its leader was known, and took 548 ms | A cursor sends the delayed calls when they are due | 424 to 447 ms |
+| The first sweep sent 40 ms of every shard's backlog, and its commit took 50 to 70 ms | Sweeps every 5 ms during a replay | 31 to 60 ms on most leaders |
+| A new leader read the log of nearly every shard for its slowest follower, because it had already evicted its first entries | It keeps them for 200 ms | No such reads in the next run |
+| Catch-up ran eight reads of the log at once, on four cores | One per worker | 200,000 entries in 320 ms instead of 240 |
+| During catch-up both workers stopped for 80 to 310 ms. Stack dumps showed one of them growing the socket's output queue, and the other waiting for its mutex. Each shard has a window of 2 MB, and only the limit of 48 MB bounded their sum | While over 1 MB is queued, a shard that catches up has one append of 8 KB in flight | No such stop in the next run |
+
+The growth was so slow because the first access to a huge page takes 8 ms on these machines, probably while the host backs it.
+
+### Results
+
+The longest write of each fault, in ms. Old is `cd3bed9`, and the runs alternated. On 45 machines the figure is the worst of three generators; the fourth's last reports were lost.
+
+| Fault | 5 machines, old | New | 45 machines, old | New |
+|---|---|---|---|---|
+| Pause, on 45 machines of a zone | 412, 388, 408 | 408, 380, 392 | 463, 478, 435, 454, 534, 467 | 405, 463, 451, 431, 582, 608 |
+| Kill | 140, 129, 152 | 168, 145, 94 | 214, 190, 190 | 367, 159, 219 |
+| Graceful stop | 52, 45, 32 | 59, 45, 35 | 84, 94, 323 | 65, 83, 127 |
+| Return after a pause | 138, 78, 98 | 81, 45, 51 | 236, 201, 397, 169, 568, 473 | 496, 129, 386, 204, 259, 109 |
+| Return after a kill | 502, 127, 86 | 96, 55, 76 | 313, 248, 495 | 647, 133, 282 |
+| Return after a graceful stop | 276, 147, 370 | 133, 48, 41 | 216, 360, 231 | 170, 223, 429 |
+
+The first new run on 45 machines was a traced build, in which one leader's machine stalled writes for 1.3 s before any fault. Its 367, 496 and 647 fell in that machine's slow period, and `docs/failures.md` leaves the run out.
+**Only the return on five machines is clearly better.** The gains of 10 to 30 ms in the traces are below the variation between faults, and all three targets are missed.
+
+Twenty further pauses, four of each zone, took 388, 395, 396, 410, 415, 416, 419, 429, 431, 436, 444, 447, 456, 471, 495, 503, 511, 565, 566 and 705 ms. Four of them paused the metadata leader.
+The 720 reports of a silent peer were exactly those of the paused nodes' peers. In the simulation, 100 seeds gave a median of 349 ms and at most 389 after a silent fault, and 14 and 39 ms after a kill.
+
+At 111,000 writes/s on five machines, a node that had been down for 15 s was ready after 7.4 and 7.9 s, and its return delayed writes by up to 151 and 551 ms. The old commit took 9.3 and over 20 s, with 1,784 and 738 ms.
+At that rate without a fault, six alternating runs each had a p50 of 10.4 to 19.5 ms with the changes, 12.4 to 18.0 just before them, and 11.9 to 21.0 with the old commit.
+Five machines at 27,800 writes/s had no election in 11 minutes. The target of an hour was not run.
+
+### What remains, and what was not built
+
+- **A silent fault** costs the age of the oldest write in flight (about 15 ms), 330 ms of detection, 15 to 40 ms of election and 30 to 90 ms for the first commits. Only a shorter tolerated stall than 300 ms leaves room for the target on such machines.
+- **A kill** still waits 57 to 65 ms for the sockets of a small process. A second process that shares the address space and the lock would take over the release of both, but a node is one process, and a kill of its whole group defeats that.
+  A thread with its own descriptor table helps only if it exits last, which nothing guarantees. `io_uring` has the risks that are described above.
+- **Populating the heap up to the collector's goal** was tried for the stops during catch-up, whose cause I first took for page faults all over the heap. One run still had 320 ms at a return, and an idle node would hold more memory, so it was dropped.
 
 ## Other options for a lagging successor
 
