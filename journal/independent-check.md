@@ -248,3 +248,42 @@ A checker that had written none of the code ran `chaos` with three seeds (369,05
 | A list with a dead endpoint of one cluster and a live one of another is accepted unless the cluster is named | Left: a dead endpoint tells nothing |
 | The simulation overrode disk waits that need no operator | Tightened |
 | `read_before_catch_up` is detected only by a unit test, the clone test never clones a leader, the quick `chaos` test has no fault of followers alone, and no test asserts a session write's result while shard time is ahead | Left |
+
+## After the fixes to retries, recovery, damage and full disks
+
+A model that wrote none of the code checked six commits from 5a9909d to 5c03f95, with a driver and a checker that share nothing with `chaos`.
+
+**Method.** Five or seven processes with 16 shards ran on six cores of a shared host, each in its own network namespace, so partitions also cut forwarding and clients.
+The Go client, HTTP and unary gRPC sent about 2,300 requests per second: bounded increments that were repeated until definite, transactions with retentions of 1 ms to 3 s,
+puts, compare-and-set, deletes, TTLs, scans and all three kinds of read. Each transaction incremented a marker of its own, so the final state shows how often it executed, also after an
+unknown outcome. The checker orders each key's operations by version, and compares that order with the values and with real time. It reported each of 11 alterations of a clean history.
+
+The faults were kills, pauses, one-way and random partitions, restarts of all nodes, empty, old and alternating directories, drains, changes of the replica count, bit flips and full disks, also combined.
+For a power loss, each node's ext4 loop device was shut down without a journal flush. All 62 of them discarded an unsynced file on every node.
+
+**Result.** 13 runs with 305 faults and 5,195,589 requests had no violation. Three of them ran at 5c03f95, with 62 faults and 1,183,851 requests.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| 1. Durability | All 761,966 acknowledged transactions were present at the end, and `verify` passed after each run | Held |
+| 2. Linearizable, exactly once | 3,473,679 ordered operations and 157,555 equal repeats. No marker exceeded 1, including those of 112,531 unknown outcomes. None of 12,954 refused transactions was applied | Held |
+| 3. Stale reads | None of 635,922 missed a write that was acknowledged 10 s earlier | Held; the answering replica was not observed |
+| 4. No success without a majority | None of 10,949 requests succeeded | Held |
+| 5. Rejoin | Healthy within 5.5 s of each fault's end, and within 16.1 s with 60,000 further writes per second offered | Held, with at most a few hundred MB |
+| 6. Old and empty disks | No write was lost when one of its three replicas returned old or empty while the other two were down | Held |
+| Deletes and TTLs | 352,912 reads | Held |
+| Backup and export | 13 of each during faults had every earlier acknowledged write, whole transactions and the matching idempotency records | Held |
+
+The reported faults in retries, recovery, backup, import, bit flips, full disks, host names and log output were repeated as reported, and none recurred. Variants found these:
+
+| Finding | Result |
+|---|---|
+| A volume that was mounted just after its node had started was overwritten when the controller adopted the node. With five nodes, 19 of 40 balances were unreadable for good, and `recover` found nothing to do | Fixed by 3b386df: the directory was unchanged in 7 of 7 rounds |
+| While a shard's leader runs release 1.0.0, one call with a retention of 1 s applies twice after a stall of 6 s, also from the new client (10 of 12 calls). So does one from the client of 1.0.0 at format version 1 | Open. No call applied twice in a fully upgraded cluster |
+| Three empty starts 1 to 4 s apart, followed by the real directories, left shards without a leader in 16 of 20 rounds. If the data is slow to copy, only the metadata group stops. `recover` then lost one acknowledged write in one of five rounds | Open, and [documented](former-stores.md). Since 54ef2aa, `status` and `trust-disks` name the cause |
+| A start without `log/` or `tables/` marked an intact store as damaged for good | Fixed by 2dff536 |
+| One block that is damaged on all five replicas delayed writes to the shard's other keys by 6 to 18 s during an import, with a replay budget of 16 MiB | Open. No answer was wrong, even with half of the blocks damaged |
+| A data directory of release 1.0.0 keeps mode 750, and its files 644, after an upgrade | Open |
+| `verify` waits for its timeout once per leaderless shard: over 5 minutes for 21 | Seen at 5a9909d, and not repeated |
+
+**Not checked:** promises 7 to 9, failover times, TLS, wrong clocks, torn writes and spread leaders. The scripts are not in the repository.
