@@ -116,6 +116,7 @@ func Open(options Options) (*Engine, error) {
 	e.calls.Go(e.runMaintenance)
 	e.calls.Go(e.runDamageTracker)
 	e.calls.Go(e.runFilterBuilder)
+	e.calls.Go(e.runPoolTrimmer)
 	return e, nil
 }
 
@@ -143,6 +144,7 @@ func newEngine(options Options) *Engine {
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance}
+	e.fs.pool.inodes = map[string]*tableInode{}
 	e.pebbleOptions = e.makePebbleOptions()
 	return e
 }
@@ -151,17 +153,18 @@ func (e *Engine) openDatabase() error {
 	fs, directory := e.options.FS, e.options.Directory
 	formatPath := fs.PathJoin(directory, formatFileName)
 	_, err := disk.ReadFile(fs, formatPath, formatVersion)
+	stagingPath := fs.PathJoin(directory, stagingDirectory)
 	isNew := e.options.Create && errors.Is(err, os.ErrNotExist)
 	if isNew {
 		err = disk.MakeDirectory(fs, directory)
 	} else if err == nil {
-		err = cmp.Or(e.loadDamage(), recoverManifest(fs, directory))
+		// The staged tables may have taken the space that the copy of the MANIFEST needs.
+		err = cmp.Or(fs.RemoveAll(stagingPath), e.loadDamage(), recoverManifest(fs, directory))
 	}
 	if err != nil {
 		return markCorruption(err)
 	}
-	stagingPath := fs.PathJoin(directory, stagingDirectory)
-	if err := errors.Join(fs.RemoveAll(stagingPath), fs.MkdirAll(stagingPath, 0o700)); err != nil {
+	if err := fs.MkdirAll(stagingPath, 0o700); err != nil {
 		return err
 	}
 	e.pebbleOptions.ErrorIfNotExists = !isNew

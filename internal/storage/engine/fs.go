@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -14,12 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// writebackSize bounds the dirty bytes of a table that is being written, so
-	// that its final sync does not delay the log's.
-	writebackSize   = 256 << 10
-	spaceRetryDelay = 100 * time.Millisecond
-)
+const spaceRetryDelay = 100 * time.Millisecond
 
 // guardedFS is Pebble's view of the disk.
 //
@@ -41,6 +35,7 @@ type guardedFS struct {
 	tableBytes, metadataBytes atomic.Uint64
 	// pauseCompaction follows each piece of a compaction's output.
 	pauseCompaction func(startTime time.Time)
+	pool            filePool
 }
 
 func (fs *guardedFS) startRuntime(onFailure func(error)) { fs.onFailure.Store(&onFailure) }
@@ -88,6 +83,10 @@ func (fs *guardedFS) writeMetadata(write func() error) {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
+func (fs *guardedFS) isStaged(name string) bool {
+	return fs.PathBase(fs.PathDir(name)) == stagingDirectory
+}
+
 // isUnused matches the WAL and the OPTIONS file, which Pebble creates on every
 // Open even with the WAL disabled. Neither is stored.
 func isUnused(name string) bool {
@@ -99,11 +98,7 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		if err := context.Cause(fs.ctx); err != nil {
 			return nil, err
 		}
-		file, err := fs.FS.Create(name, category)
-		if err != nil {
-			return nil, err
-		}
-		return &tableFile{File: file, fs: fs, isPaced: category == compactionCategory, resumeTime: time.Now()}, nil
+		return &tableFile{fs: fs, path: name, category: category, resumeTime: time.Now()}, nil
 	}
 	file := &metadataFile{fs: fs}
 	if isUnused(name) {
@@ -112,8 +107,12 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	// Pebble creates a MANIFEST, creates its marker and removes the old marker
 	// with no directory sync in between. A power loss could reorder those.
 	fs.writeMetadata(func() error { return file.setFile(fs.FS.Create(name, category)) })
+	return file, fs.syncParent(name)
+}
+
+func (fs *guardedFS) syncParent(name string) error {
 	directory, _ := fs.OpenDir(fs.PathDir(name))
-	return file, errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
@@ -124,10 +123,22 @@ func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
 
 func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	if err != nil || isTable(name) {
+	if err != nil {
 		return file, fs.checkOpenError(err)
+	} else if !isTable(name) {
+		return &metadataFile{File: file, fs: fs}, nil
+	} else if inode := fs.pool.openTable(name); inode != nil {
+		return &openedTable{File: file, pool: &fs.pool, inode: inode}, nil
 	}
-	return &metadataFile{File: file, fs: fs}, nil
+	return file, nil
+}
+
+func (fs *guardedFS) Link(oldName, newName string) error {
+	err := fs.FS.Link(oldName, newName)
+	if err == nil {
+		fs.pool.addLink(oldName, newName)
+	}
+	return err
 }
 
 func (fs *guardedFS) Stat(name string) (vfs.FileInfo, error) {
@@ -159,7 +170,8 @@ func (fs *guardedFS) Rename(oldName, newName string) error {
 }
 
 func (fs *guardedFS) Remove(name string) error {
-	if fs.failure.Load() != nil {
+	// A staged table that is its file's last link belongs to a failed ingestion, and the cause may be a lack of space.
+	if fs.failure.Load() != nil || fs.pool.removeLink(name, !fs.isStaged(name)) {
 		return nil
 	}
 	return fs.checkOpenError(fs.FS.Remove(name))
@@ -215,60 +227,3 @@ func (f *metadataFile) Close() error {
 	}
 	return nil
 }
-
-// tableFile writes a table in units of writebackSize and starts the writeback
-// of each. Its writes fail once the engine stops, which ends a compaction.
-type tableFile struct {
-	vfs.File
-	fs      *guardedFS
-	buffer  []byte
-	offset  int64
-	isPaced bool
-	// resumeTime is the end of the last pause.
-	resumeTime time.Time
-}
-
-func (f *tableFile) Write(data []byte) (int, error) {
-	// A table that takes one write, such as a lone state key, needs no full buffer.
-	if len(f.buffer) > 0 {
-		f.buffer = slices.Grow(f.buffer, writebackSize-len(f.buffer))
-	}
-	for remainder := data; len(remainder) > 0; {
-		size := min(len(remainder), writebackSize-len(f.buffer))
-		f.buffer, remainder = append(f.buffer, remainder[:size]...), remainder[size:]
-		if len(f.buffer) < writebackSize {
-			break
-		}
-		if err := f.writeBuffer(); err != nil {
-			return 0, err
-		}
-		if _, err := f.SyncTo(f.offset); err != nil {
-			return 0, err
-		}
-		if f.isPaced {
-			f.fs.pauseCompaction(f.resumeTime)
-			f.resumeTime = time.Now()
-		}
-	}
-	return len(data), nil
-}
-
-func (f *tableFile) writeBuffer() error {
-	if err := context.Cause(f.fs.ctx); err != nil {
-		return err
-	}
-	size, err := f.File.Write(f.buffer)
-	f.fs.tableBytes.Add(uint64(size))
-	f.offset += int64(size)
-	f.buffer = f.buffer[:0]
-	return err
-}
-
-func (f *tableFile) Sync() error {
-	if err := f.writeBuffer(); err != nil {
-		return err
-	}
-	return f.File.SyncData()
-}
-
-func (f *tableFile) SyncData() error { return f.Sync() }

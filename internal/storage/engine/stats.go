@@ -13,6 +13,8 @@ type Stats struct {
 	FlushCount, FlushStallCount uint64
 	// Bytes written, by cause. WALBytes is Pebble's own count, and is always 0.
 	FlushBytes, CompactionBytes, ExpiryBytes, SnapshotBytes, ManifestBytes, WALBytes uint64
+	// ReusedBytes is the part of those bytes that has overwritten obsolete tables.
+	ReusedBytes uint64
 	// RewriteBacklog is the number of shards that wait for an expiry check or rewrite.
 	RewriteBacklog uint64
 	// FilterBytes is the memory of the key filters.
@@ -28,6 +30,7 @@ func (e *Engine) GetStats() Stats {
 	e.mutex.Lock()
 	stats := e.stats
 	e.mutex.Unlock()
+	stats.ReusedBytes = e.fs.pool.getReusedBytes()
 	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.countExpiryCandidates()), uint64(e.getFilterBytes())
 	return stats
 }

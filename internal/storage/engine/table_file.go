@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// writebackSize bounds the dirty bytes of a table that is being written, so
+// that its final sync does not delay the log's.
+const writebackSize = 256 << 10
+
+// tableFile writes a table in units of writebackSize and starts the writeback
+// of each. Its writes fail once the engine stops, which ends a compaction.
+type tableFile struct {
+	// File is nil until the table has selected one. Before that Pebble calls only the methods below.
+	vfs.File
+	fs       *guardedFS
+	path     string
+	category vfs.DiskWriteCategory
+	// waiting are the full buffers before buffer that wait for the file.
+	waiting [][]byte
+	buffer  []byte
+	offset  int64
+	// resumeTime is the end of the last pause.
+	resumeTime time.Time
+}
+
+func (f *tableFile) Fd() uintptr { return vfs.InvalidFd }
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	for remainder := data; len(remainder) > 0; {
+		// A table that takes one write, such as a lone state key, needs no full buffer.
+		if len(f.buffer) > 0 {
+			f.buffer = slices.Grow(f.buffer, writebackSize-len(f.buffer))
+		}
+		size := min(len(remainder), writebackSize-len(f.buffer))
+		f.buffer, remainder = append(f.buffer, remainder[:size]...), remainder[size:]
+		if len(f.buffer) < writebackSize {
+			break
+		}
+		if f.File == nil && f.fs.ctx.Err() == nil && f.fs.pool.reserveBuffer(f.getUnwrittenSize()) {
+			f.waiting, f.buffer = append(f.waiting, f.buffer), nil
+		} else if err := f.writeBuffers(); err != nil {
+			return 0, err
+		}
+		if f.category == compactionCategory {
+			f.fs.pauseCompaction(f.resumeTime)
+			f.resumeTime = time.Now()
+		}
+	}
+	return len(data), nil
+}
+
+func (f *tableFile) getUnwrittenSize() int64 {
+	return int64(len(f.waiting)*writebackSize + len(f.buffer))
+}
+
+func (f *tableFile) openFile() (err error) {
+	if oldPath := f.fs.pool.takeFile(f.getUnwrittenSize()); oldPath == "" {
+		f.File, err = f.fs.FS.Create(f.path, f.category)
+	} else {
+		f.File, err = f.fs.ReuseForWrite(oldPath, f.path, f.category)
+	}
+	if err != nil {
+		f.File = nil
+	}
+	return err
+}
+
+func (f *tableFile) writeBuffers() error {
+	if err := context.Cause(f.fs.ctx); err != nil {
+		return err
+	}
+	if f.File == nil {
+		if err := f.openFile(); err != nil {
+			return err
+		}
+	}
+	for _, buffer := range append(f.waiting, f.buffer) {
+		size, err := f.File.Write(buffer)
+		f.fs.tableBytes.Add(uint64(size))
+		if f.offset += int64(size); err == nil && size == writebackSize {
+			_, err = f.File.SyncTo(f.offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	f.discardBuffers()
+	return nil
+}
+
+func (f *tableFile) discardBuffers() {
+	f.fs.pool.releaseBuffers(len(f.waiting))
+	f.waiting, f.buffer = nil, f.buffer[:0]
+}
+
+func (f *tableFile) Sync() error {
+	if err := f.writeBuffers(); err != nil {
+		return err
+	}
+	if err := f.File.SyncData(); err != nil {
+		return err
+	}
+	// Pebble skips its sync of the directory if another has followed its call of Create.
+	if !f.fs.isStaged(f.path) {
+		if err := f.fs.syncParent(f.path); err != nil {
+			return err
+		}
+	}
+	f.fs.pool.addTable(f.path, f.offset)
+	return nil
+}
+
+func (f *tableFile) SyncData() error { return f.Sync() }
+
+func (f *tableFile) Close() error {
+	if f.discardBuffers(); f.File == nil {
+		return nil
+	}
+	return f.File.Close()
+}
+
+// openedTable is a table that is open for reading, and may enter the pool afterwards.
+type openedTable struct {
+	vfs.File
+	pool  *filePool
+	inode *tableInode
+}
+
+func (f *openedTable) Close() error {
+	defer f.pool.closeTable(f.inode)
+	return f.File.Close()
+}
