@@ -20,7 +20,11 @@ func (s *shard) newSession(c *call, clusterStartMs int64) *onelogv1.Session {
 }
 
 // appendExpiry completes the encoded request with what makes a shard refuse its late attempts.
-func (s *shard) appendExpiry(c *call, clusterStartMs int64) {
+func (s *shard) appendExpiry(c *call) {
+	clusterStartMs := s.router.clusterStartMs.Load()
+	if clusterStartMs == s.refusedStartMs {
+		clusterStartMs = s.renewedStartMs
+	}
 	if c.expiresAt != 0 {
 		c.appendSession(s.newSession(c, clusterStartMs))
 	} else if c.retryDurationMs != 0 {
@@ -39,7 +43,8 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 	c.renewalCount++
 	s.timeEpoch = max(s.timeEpoch, shardTime.Epoch)
 	c.encoded = c.encoded[:c.requestSize]
-	s.appendExpiry(c, int64(shardTime.TimeMs)-now.Milliseconds())
+	s.refusedStartMs, s.renewedStartMs = s.router.clusterStartMs.Load(), int64(shardTime.TimeMs)-now.Milliseconds()
+	s.appendExpiry(c)
 	s.dispatchCall(c, now)
 	return true
 }

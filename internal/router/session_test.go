@@ -31,7 +31,10 @@ func TestSession_IsRenewedOnlyIfNoAttemptMayHaveTakenEffect(t *testing.T) {
 		require.Len(t, attempts, 2)
 		require.Equal(t, attempts[0].Request.Session.Sequence, attempts[1].Request.Session.Sequence)
 
-		isOutcomeLost = true
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
+		require.Len(t, f.TakeWrites(), 1, "the next call has the shard's time with its epoch")
+
+		isOutcomeLost, shardTime = true, &onelogv1.ShardTime{TimeMs: 1 << 51, Epoch: 9}
 		response := f.sendWrite(1, time.Second)
 		requireFailure(t, request.Unknown, sessionExpired, response)
 		require.Nil(t, response.Error.ShardTime)

@@ -43,6 +43,8 @@ type shard struct {
 	callCount    int
 	// timeEpoch is the highest ShardTime.epoch that the shard has sent.
 	timeEpoch uint64
+	// renewedStartMs replaces Router.clusterStartMs while that is refusedStartMs, so that no call pairs the epoch with an earlier time.
+	refusedStartMs, renewedStartMs int64
 	// isActive is set while the shard is in Router.activeShards or being swept.
 	isActive bool
 
@@ -92,7 +94,7 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	if c.expiresAt != 0 {
 		s.nextSequence++
 	}
-	s.appendExpiry(c, r.clusterStartMs.Load())
+	s.appendExpiry(c)
 	if !s.isActive {
 		s.isActive = true
 		s.readLimiter.startWindow(now)

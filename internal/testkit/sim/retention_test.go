@@ -73,13 +73,13 @@ func (s *simulation) incrementThroughEveryInterface(retention time.Duration) (un
 
 func TestRetry_AfterTheRetentionAppliesNoWriteAgain(t *testing.T) {
 	// Only the longer stall outlasts the retry deadline.
-	for stallDuration, expectsUnknown := range map[time.Duration]bool{8 * time.Second: false, 40 * time.Second: true} {
+	for stallDuration, retention := range map[time.Duration]time.Duration{6 * time.Second: 5 * time.Second, 8 * time.Second: time.Millisecond, 40 * time.Second: 5 * time.Second} {
 		t.Run(stallDuration.String(), func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
 				for _, follower := range followers[:3] {
 					follower.stallDisk(stallDuration, isLogFile)
 				}
-				require.Equal(s.t, expectsUnknown, s.incrementThroughEveryInterface(5*time.Second) > 0)
+				require.Equal(s.t, stallDuration > 30*time.Second, s.incrementThroughEveryInterface(retention) > 0)
 			})
 		})
 	}
@@ -114,25 +114,33 @@ func TestRepeat_AfterTheRetentionExecutesAgain(t *testing.T) {
 	})
 }
 
-// Each client and node learns the shard's epoch from one refusal.
-func TestIdempotentWrite_SurvivesAStallAfterShardTimeWasSetBack(t *testing.T) {
-	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
-		// The workload's model has no steps, so its short TTLs end first, and the steps spare its long ones.
-		s.stopWorkload()
-		time.Sleep(4 * time.Second)
-		s.acceptClocks(2 * time.Hour)
+// rewindShardTime ends the workload, whose model has no steps. Its short TTLs end first, and the steps spare its long ones.
+func (s *simulation) rewindShardTime() {
+	s.stopWorkload()
+	time.Sleep(4 * time.Second)
+	for _, offset := range []time.Duration{2 * time.Hour, 0} {
+		s.acceptClocks(offset)
 		s.applyPayment()
-		s.acceptClocks(0)
-		s.applyPayment()
-		// The refusal also makes the client fetch cluster time again.
-		time.Sleep(3 * time.Second)
-		increment, key := s.newUnaryIncrementer(time.Hour), s.getKey(testedShard, "first")
-		for index, machine := range s.nodes {
-			require.NoError(s.t, increment(s.ctx, key, index), machine.host)
-		}
-		for _, machine := range s.nodes {
-			machine.stallDisk(4*time.Second, isLogFile)
-		}
-		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
-	})
+	}
+}
+
+func TestIdempotentWrite_IsAppliedAfterShardTimeWasSetBack(t *testing.T) {
+	for name, newIncrementer := range map[string]func(*simulation, time.Duration) incrementer{
+		"stream": (*simulation).newStreamIncrementer, "http": (*simulation).newHTTPIncrementer,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+				s.rewindShardTime()
+				increment, key := newIncrementer(s, time.Hour), s.getKey(testedShard, "first")
+				for index, machine := range s.nodes {
+					require.NoError(s.t, increment(s.ctx, key, 100+index), machine.host)
+				}
+				// Each client and node has learned the shard's epoch from one refusal, so it survives a stall.
+				for _, machine := range s.nodes {
+					machine.stallDisk(4*time.Second, isLogFile)
+				}
+				require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
+			})
+		})
+	}
 }
