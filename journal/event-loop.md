@@ -148,3 +148,28 @@ Variants alternated every second in three such runs. The figures are the median 
 | A second batch only after 6 ms | 4.9 / 11.0 | | |
 
 None lowers both, so none was kept.
+
+## Light load, on a quiet machine
+
+The earlier comparisons could not resolve 0.2 ms. These are three alternating runs of 4 s on an otherwise idle machine, with 5 nodes of three workers at 27,800 writes/s. The switches are
+`bench/engines/patches/light-load-switches.patch`, for `6a90b8d`. Device bytes are those of all five replicas, and include the zero fill of the new logs.
+
+| Variant | p50, ms | p99, ms | Server cores | Device bytes per write |
+|---|---|---|---|---|
+| Release 1.0.0 | 1.74-1.94 | 3.0-3.9 | 13.1-13.4 | 3,548-4,264 |
+| Unchanged | 2.24-2.45 | 4.0-4.4 | 4.4 | 3,673-3,869 |
+| One worker | 2.11-2.27 | 4.1-4.8 | 3.2-3.4 | 3,576-3,774 |
+| A window of 2 batches | 2.16-2.25 | 3.9-4.1 | 4.6-4.8 | 4,169-4,300 |
+| A window of 4 | 2.11-2.17 | 3.9-4.0 | 4.7-4.9 | 4,267-4,313 |
+| The same, but only for batches of at least 4 records | 2.06-2.11 | 3.7-4.0 | 4.5-4.6 | 4,076-4,145 |
+| No lazy followers | 2.38-2.51 | 4.0-4.4 | 5.1-8.1 | 3,547-3,671 |
+| The leader's write is not delayed | 2.17-2.33 | 4.0 | 4.3-4.4 | 3,760-3,973 |
+| A client that does not batch | 2.10-2.30 | 3.8-4.4 | 4.4-4.5 | 3,212-3,976 |
+| A window of 4, no delay and no batching | 2.01-2.10 | 3.9-4.0 | 4.7-5.0 | 4,293-4,352 |
+| One worker, a window of 4 and no batching | 1.94-1.99 | 4.2-4.6 | 3.5-3.6 | 3,790-3,912 |
+
+**I had blamed the window of 1, and it explains only 0.2 of the 0.5 ms.** No variant reaches the release, and each window adds syncs, which would cost more padding where round trips are longer. None was kept.
+On machines with 8 cores, where the release is short of CPU, its p50 was about three times that of one worker. There, polling for 200 µs before a wait gained up to 0.4 ms, for another core.
+
+Profile-guided optimization gained nothing: with both builds running at the same time, four saturated runs took 20.8 to 22.3 µs per write with it, and 19.3 to 22.3 without. The profile is flat, and its
+largest items are cache misses: 5% in the memtable's lookup, and about 6% at the first byte of an entry that a follower applies.
