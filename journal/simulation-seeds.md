@@ -91,3 +91,8 @@ The go command accepts no overlay of the module cache, and dropping the tag woul
 
 `test/mutation` builds its tests with the overlay and fixes their seeds. With `-seeds 10`, which requires a test to fail with each of ten schedules, all 82 mutations were detected by the first test in their list.
 Only `flush_leaves_cached_records` depends on the random faults, where one of the 22 seeds is enough.
+
+## Damaged table properties
+
+Nine of 2,500 schedules, among them seed 40259, lost a whole store to one flipped bit in a table. In each, the bit was in the properties of a table that was already open. No lookup reads those, but Pebble does when a
+chunk of a rewrite divides the table, and that error names no table. The engine now marks the tables that the chunk would have divided. I first suspected the new reuse of table files, because the failure said that no damage had been injected.

@@ -185,3 +185,22 @@ func TestDamage_StopsTheEngineWhenTheTableHasSeveralShards(t *testing.T) {
 	require.NotErrorIs(t, err, ErrDamaged)
 	require.Len(t, log.corruptions, 1)
 }
+
+// No lookup reads a table's properties. A rewrite does, when one of its chunks divides the table.
+func TestRewrite_ConfinesDamagedPropertiesToTheirShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const propertiesOffsetFromEnd = 400
+		d := &damagedEngine{t: t, device: simdisk.New(1)}
+		d.reopen()
+		defer func() { require.NoError(t, d.Close()) }()
+		d.flushShard(0, makeRecords(testSpans[0], 0, 100, 2))
+		// This opens the table, which would otherwise find the damage.
+		requireModel(t, d.Engine, testSpans[0], d.models[0])
+		tables := slices.DeleteFunc(d.device.ListFiles(), func(file simdisk.FileSize) bool { return !isTable(file.Path) })
+		require.NoError(t, d.device.FlipBit(tables[0].Path, 8*(tables[0].Size-propertiesOffsetFromEnd)))
+		d.models[0].shardTime += 60_000
+		d.flushShard(0, nil)
+		require.Contains(t, d.GetDamage(), testSpans[0].Shard)
+		d.flushShard(1, makeRecords(testSpans[1], 0, 1, 0))
+	})
+}
