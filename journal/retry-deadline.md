@@ -44,3 +44,8 @@ Clients and nodes keep that epoch. At first the nodes did not, and after a rewin
 
 A deadline in retention time would have needed none of this. But retention time falls behind cluster time by each shard's downtime, which a new client cannot
 know, so every command would have paid a refusal, and would have ended as unknown whenever its first attempt met a failover.
+
+## Earlier releases
+
+A leader of an earlier release ignores the deadline. During an upgrade, an independent check therefore still applied 10 of 12 calls twice, with the new client. Until the cluster has format version 3, the client
+and forwarding nodes now stop after half of the retention, once an attempt is unknown. That is the first option above, with its gap. Nothing protects the retries of an earlier client, because each looks like a new call.

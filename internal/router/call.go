@@ -41,7 +41,10 @@ const (
 	maxRetryCredit     = 1000 * retryCost
 )
 
-var errSessionExpired = errors.New("session lifetime exceeded")
+var (
+	errSessionExpired   = errors.New("session lifetime exceeded")
+	errRetentionExpired = errors.New("half of the idempotency key's retention has passed")
+)
 
 // call is one request. All but state is constant or guarded by shard.mutex.
 type call struct {
@@ -66,6 +69,8 @@ type call struct {
 	sequence uint64
 	// expiresAt is 0 unless the router supplies the session.
 	expiresAt time.Duration
+	// repeatableUntil is 0 unless the leader may be of a release that ignores the retry deadline.
+	repeatableUntil time.Duration
 	// deadline is that of ctx, or 0.
 	deadline           time.Duration
 	startedAt, retryAt time.Duration
@@ -122,6 +127,10 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 		c.retryDurationMs = request.GetRetryDurationMs(message.Idempotency)
 		capacity += maxRetryDeadlineSize
 	}
+	if message.Idempotency != nil && !r.table.Load().checksRetryDeadlines {
+		// The other half of the retention covers the delay of the last attempt.
+		c.repeatableUntil = now + time.Duration(request.GetRetentionMs(message.Idempotency))*time.Millisecond/2
+	}
 	c.encoded, c.requestSize = make([]byte, size, capacity), size
 	// Marshaling into a buffer of the right size cannot fail.
 	_, _ = message.MarshalToSizedBufferVT(c.encoded)
@@ -169,7 +178,15 @@ func (c *call) getEndReason(now time.Duration) error {
 	if c.expiresAt != 0 && now >= c.expiresAt {
 		return errSessionExpired
 	}
+	if c.link == nil && c.mayApplyAgain(now) {
+		return errRetentionExpired
+	}
 	return nil
+}
+
+// mayApplyAgain reports whether another attempt could arrive after the result of an earlier one has expired, and be executed.
+func (c *call) mayApplyAgain(now time.Duration) bool {
+	return c.isUnknown && c.repeatableUntil != 0 && now >= c.repeatableUntil
 }
 
 // getBackoff returns a delay that doubles with each failure, with jitter.

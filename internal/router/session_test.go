@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -39,4 +40,19 @@ func TestSession_IsRenewedOnlyIfNoAttemptMayHaveTakenEffect(t *testing.T) {
 		requireFailure(t, request.Unknown, sessionExpired, response)
 		require.Nil(t, response.Error.ShardTime)
 	})
+}
+
+func TestIdempotentWrite_IsNotRetriedNearItsRetentionUnlessLeadersCheckTheDeadline(t *testing.T) {
+	for formatVersion, expectedDuration := range map[uint32]time.Duration{2: 2 * time.Second, 3: 10 * time.Second} {
+		runTest(t, func(t *testing.T, f fixture) {
+			topology := f.Topology.Load().CloneVT()
+			topology.FormatVersion = formatVersion
+			f.Topology.Store(topology)
+			f.handleWrites(func(a servertest.Attempt) { a.Fail(request.Unknown, unavailable, 1) })
+			store, message, startTime := f.NewClient(client.Config{}), newIncrement(1), time.Now()
+			message.Idempotency = &onelogv1.Idempotency{Key: []byte("key"), RetentionMs: 4000}
+			requireFailure(t, request.Unknown, timeout, store.Do(f.newContext(10*time.Second), message))
+			require.InDelta(t, expectedDuration, time.Since(startTime), float64(200*time.Millisecond))
+		})
+	}
 }

@@ -76,7 +76,7 @@ func tracksImports(topology *nodev1.Topology) bool { return format.GetVersion(to
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	routing := &onelogv1.Routing{
 		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
-		TracksImports: tracksImports(topology),
+		TracksImports: tracksImports(topology), ChecksRetryDeadlines: format.GetVersion(topology) >= 3,
 	}
 	for _, descriptor := range topology.Nodes {
 		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})

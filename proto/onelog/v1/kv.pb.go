@@ -2133,8 +2133,10 @@ type Routing struct {
 	ServesFramedProtocol bool `protobuf:"varint,8,opt,name=serves_framed_protocol,json=servesFramedProtocol,proto3" json:"serves_framed_protocol,omitempty"`
 	// Every node evaluates Request.import_position.
 	TracksImports bool `protobuf:"varint,9,opt,name=tracks_imports,json=tracksImports,proto3" json:"tracks_imports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every node evaluates Request.retry_deadline_ms.
+	ChecksRetryDeadlines bool `protobuf:"varint,10,opt,name=checks_retry_deadlines,json=checksRetryDeadlines,proto3" json:"checks_retry_deadlines,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
@@ -2226,6 +2228,13 @@ func (x *Routing) GetServesFramedProtocol() bool {
 func (x *Routing) GetTracksImports() bool {
 	if x != nil {
 		return x.TracksImports
+	}
+	return false
+}
+
+func (x *Routing) GetChecksRetryDeadlines() bool {
+	if x != nil {
+		return x.ChecksRetryDeadlines
 	}
 	return false
 }
@@ -2476,7 +2485,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xcc\x03\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\x82\x04\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2487,7 +2496,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\ttentative\x18\x06 \x01(\bR\ttentative\x12!\n" +
 	"\fcluster_name\x18\a \x01(\tR\vclusterName\x124\n" +
 	"\x16serves_framed_protocol\x18\b \x01(\bR\x14servesFramedProtocol\x12%\n" +
-	"\x0etracks_imports\x18\t \x01(\bR\rtracksImports\x1a=\n" +
+	"\x0etracks_imports\x18\t \x01(\bR\rtracksImports\x124\n" +
+	"\x16checks_retry_deadlines\x18\n" +
+	" \x01(\bR\x14checksRetryDeadlines\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x1a\"\n" +

@@ -639,6 +639,7 @@ func (m *Routing) CloneVT() *Routing {
 	r.ClusterName = m.ClusterName
 	r.ServesFramedProtocol = m.ServesFramedProtocol
 	r.TracksImports = m.TracksImports
+	r.ChecksRetryDeadlines = m.ChecksRetryDeadlines
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Routing_Node, len(rhs))
 		for k, v := range rhs {
@@ -1518,6 +1519,9 @@ func (this *Routing) EqualVT(that *Routing) bool {
 		return false
 	}
 	if this.TracksImports != that.TracksImports {
+		return false
+	}
+	if this.ChecksRetryDeadlines != that.ChecksRetryDeadlines {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3058,6 +3062,16 @@ func (m *Routing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksRetryDeadlines {
+		i--
+		if m.ChecksRetryDeadlines {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.TracksImports {
 		i--
 		if m.TracksImports {
@@ -3789,6 +3803,9 @@ func (m *Routing) SizeVT() (n int) {
 		n += 2
 	}
 	if m.TracksImports {
+		n += 2
+	}
+	if m.ChecksRetryDeadlines {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7949,6 +7966,26 @@ func (m *Routing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TracksImports = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksRetryDeadlines", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksRetryDeadlines = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12082,6 +12119,26 @@ func (m *Routing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TracksImports = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksRetryDeadlines", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksRetryDeadlines = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
