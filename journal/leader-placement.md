@@ -120,3 +120,22 @@ That is 1.6 times, and misses the target of 1.5. Most of it is probably the spre
 - There is nothing between one leader and all. A leader whose network link is full, but not its loop, is not spread.
 - A request counts the same whatever it costs. `shard-swaps.md` has the moves between copysets.
 - Data beyond memory was not measured. One leader has a fifth of the cache, which shows only as busier readers.
+
+## Spreading sooner
+
+A sudden load met one leader for about 4 s: up to 1 s for the idle monitor, 1.5 s of backlog, up to 3 s for the controller's poll, and up to 1 s of spaced transfers. Now the leader asks the controller for a round, a backlog counts
+three times while the machine has spare cores, and the transfers of a spread start together. In the simulation all leaders have moved within half a second of the detection.
+
+**That did not close the gap that it was built for.** These are thousands of reads per second of `read-only` on 5 nodes, in three alternating runs of 4 s after 3 s of warm-up:
+
+| Version | First series | Second series |
+|---|---|---|
+| Release 1.0.0 | 1,979-2,403 | 2,112-2,287 |
+| Before | 1,538-2,166 | |
+| Before, with leaders that are always spread | 2,288-2,404 | |
+| Now | | 1,686-1,841 |
+
+The samples of one run on a busy host suggest why. The one client's single connection limits the load, so a request waits 30 ms in all but only 1 to 4 ms in the node. The leader's loops stay near the threshold of 75%, and the
+backlog keeps draining from the detector. The node is not saturated, and no faster reaction helps. Several connections to one leader, or a signal from the client, would be the next things to try.
+
+In the first series the other workloads that had seemed slower were not, by their medians: `scan` had 164,000 against 160,000 per second, `authorize` 70,000 against 64,000, and plain HTTP 53,000 against 49,000.

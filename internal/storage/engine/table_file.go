@@ -83,7 +83,7 @@ func (f *tableFile) writeBuffers() error {
 		size, err := f.File.Write(buffer)
 		f.fs.tableBytes.Add(uint64(size))
 		if f.offset += int64(size); err == nil && size == writebackSize {
-			_, err = f.File.SyncTo(f.offset)
+			_, err = f.SyncTo(f.offset)
 		}
 		if err != nil {
 			return err
