@@ -141,6 +141,26 @@ func TestComparison_CountsTheVotersOfAChangeThatIsNotApplied(t *testing.T) {
 	require.True(t, g.runComparison(r, connectNodes(2, 3, 4, 5, 6)))
 }
 
+// The last member is a learner, whose promotion is in some log. It has the longest log.
+func TestComparison_TakesTheFloorFromALearnerOnlyIfAMajorityCouldHaveNeededIt(t *testing.T) {
+	for memberCount, expectedIndex := range map[uint32]uint64{5: 36, 3: 37} {
+		r := newTestGroup(t, memberCount).rollBack(1, 0)
+		promoted, applied := r.membership.CloneVT(), r.membership.CloneVT()
+		promoted.Version++
+		applied.Members[memberCount-1].Learner = true
+		r.activation.comparison = &comparison{memberships: []*nodev1.Membership{applied, promoted}, answers: map[uint64]answer{}}
+		for _, other := range applied.Members[1:] {
+			end := logEnd{term: 1, index: 36}
+			if other.Learner {
+				end.index++
+			}
+			r.activation.comparison.answers[other.ReplicaId] = answer{nodeID: other.NodeId, term: 1, end: end}
+		}
+		r.advanceComparison()
+		require.Equal(t, expectedIndex, r.activation.floor.index, "%d members", memberCount)
+	}
+}
+
 func TestCandidate_DiscardsItsVotesWhenAConnectionChanges(t *testing.T) {
 	g := newTestGroup(t, 5)
 	candidate := g.hosts[1].replica

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -168,12 +169,31 @@ func (g *Group) finishComparison() {
 		}
 	}
 	a.floor = logEnd{}
+	g.discardLearnerAnswers()
 	for _, received := range a.comparison.answers {
 		if received.end.compare(a.floor) > 0 {
 			a.floor = received.end
 		}
 	}
 	a.comparison, a.hasCompared = nil, true
+}
+
+// discardLearnerAnswers keeps the log of a learner, whose promotion is not applied, from becoming the floor. It
+// cannot campaign, so no candidate would reach that floor. The answers stay if the voters alone miss some majority.
+func (g *Group) discardLearnerAnswers() {
+	c := g.activation.comparison
+	allAnswers := maps.Clone(c.answers)
+	for _, listed := range c.memberships[0].Members {
+		if listed.Learner {
+			delete(c.answers, listed.ReplicaId)
+		}
+	}
+	for _, membership := range c.memberships {
+		if _, missingCount := g.countAnswers(membership); missingCount > 0 {
+			c.answers = allAnswers
+			return
+		}
+	}
 }
 
 // storeInactiveVote bypasses the library, whose next instance starts from the hard state.

@@ -2,6 +2,9 @@ package transport
 
 import "github.com/dorellpay/onelog/internal/clock"
 
+// maxSampleDelay is the wait for a busy loop beyond which a sample of a peer's clock is only a lower bound.
+const maxSampleDelay = TickInterval
+
 // peerClock estimates a peer's clock minus Transport.GetElapsedMilli. Delay only
 // lowers a sample, so the estimate is the highest recent one.
 type peerClock struct {
@@ -10,15 +13,18 @@ type peerClock struct {
 	isKnown, isSteady    bool
 	offset, windowOffset int64
 	hasWindowSample      bool
+	// hasPromptSample is false while the estimate may be low by a pause of this node's loop.
+	hasPromptSample bool
 }
 
-func (c *peerClock) addSample(bootID uint64, isSteady bool, offset int64) {
+func (c *peerClock) addSample(bootID uint64, isSteady bool, offset int64, isPrompt bool) {
 	// A clock that was set back counts at once, not after the window.
-	if !c.isKnown || bootID != c.bootID || isSteady != c.isSteady || offset > c.offset || !clock.IsAgreement(offset, c.offset) {
+	if !c.isKnown || bootID != c.bootID || isSteady != c.isSteady || !clock.IsAgreement(offset, c.offset) {
 		*c = peerClock{bootID: bootID, isKnown: true, isSteady: isSteady, offset: offset}
 	}
-	if !c.hasWindowSample || offset > c.windowOffset {
-		c.windowOffset, c.hasWindowSample = offset, true
+	c.offset = max(c.offset, offset)
+	if isPrompt && (!c.hasWindowSample || offset > c.windowOffset) {
+		c.windowOffset, c.hasWindowSample, c.hasPromptSample = offset, true, true
 	}
 }
 
@@ -63,7 +69,7 @@ func (t *Transport) updateClusterClock(tick int64) {
 			samples.NodeCount++
 		}
 		switch {
-		case !estimate.isKnown:
+		case !estimate.isKnown, !estimate.hasPromptSample && isConnected:
 			samples.IsComplete = samples.IsComplete && !isConnected
 		case estimate.isSteady:
 			samples.PeerSteady = append(samples.PeerSteady, estimate.offset)

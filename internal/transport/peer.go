@@ -148,7 +148,7 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
 	if header.logOffset != 0 {
 		p.recordSighting(seen)
 	}
-	p.clock.addSample(seen.position.BootID, header.flags&flagSteadyTime != 0, header.time-now.Milliseconds())
+	p.clock.addSample(seen.position.BootID, header.flags&flagSteadyTime != 0, header.time-now.Milliseconds(), c.socket.GetInputDelay() <= maxSampleDelay)
 	c.frameTime = now
 	return true
 }

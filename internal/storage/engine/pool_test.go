@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,8 +23,8 @@ type poolFixture struct {
 	fs *guardedFS
 }
 
-func newPoolFixture(t *testing.T) poolFixture {
-	base := simdisk.New(1).Mount()
+func newPoolFixture(t *testing.T, device *simdisk.Disk) poolFixture {
+	base := device.Mount()
 	require.NoError(t, disk.MakeDirectory(base, testDirectory))
 	return poolFixture{t, &guardedFS{FS: base, ctx: context.Background(), pool: filePool{inodes: map[string]*tableInode{}, sizeLimit: maxPoolSize}}}
 }
@@ -50,7 +51,7 @@ func (f poolFixture) writeTable(number, size int) (reusedSize int) {
 }
 
 func TestPool_GivesATableTheLongestFileThatItOverwritesWholly(t *testing.T) {
-	f, sizes := newPoolFixture(t), []int{100, 1000, 3 * writebackSize, maxBufferedSize + 2*writebackSize}
+	f, sizes := newPoolFixture(t, simdisk.New(1)), []int{100, 1000, 3 * writebackSize, maxBufferedSize + 2*writebackSize}
 	for number, size := range sizes {
 		f.writeTable(number, size)
 	}
@@ -73,7 +74,7 @@ func TestPool_TakesNoFileThatMayStillBeInUse(t *testing.T) {
 		"of an earlier process": func(f poolFixture) { clear(f.fs.pool.inodes) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newPoolFixture(t)
+			f := newPoolFixture(t, simdisk.New(1))
 			f.writeTable(1, 100)
 			use(f)
 			require.NoError(t, f.fs.Remove(getTablePath(1)))
@@ -121,4 +122,22 @@ func TestPool_RemovesItsFiles(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Pebble's Abort calls Sync, and skips Close if that fails.
+func TestTableFile_ReleasesItsBuffersAndItsFileAtAFailedWrite(t *testing.T) {
+	device := simdisk.New(1)
+	f := newPoolFixture(t, device)
+	f.writeTable(1, 8*writebackSize)
+	require.NoError(t, f.fs.Remove(getTablePath(1)))
+	file, err := f.fs.Create(getTablePath(2), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 2*writebackSize))
+	require.NoError(t, err)
+	device.SetCapacity(device.GetUsedBytes())
+	require.ErrorIs(t, file.Sync(), syscall.ENOSPC)
+	require.Zero(t, f.fs.pool.bufferedSize)
+	require.Nil(t, file.(*tableFile).File)
+	device.SetCapacity(1 << 30)
+	require.ErrorIs(t, file.Sync(), syscall.ENOSPC, "the table has lost its buffers")
 }

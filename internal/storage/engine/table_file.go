@@ -26,6 +26,8 @@ type tableFile struct {
 	offset  int64
 	// resumeTime is the end of the last pause.
 	resumeTime time.Time
+	// failure is the first error of writeBuffers.
+	failure error
 }
 
 func (f *tableFile) Fd() uintptr { return vfs.InvalidFd }
@@ -61,8 +63,8 @@ func (f *tableFile) getUnwrittenSize() int64 {
 func (f *tableFile) openFile() (err error) {
 	if oldPath := f.fs.pool.takeFile(f.getUnwrittenSize()); oldPath == "" {
 		f.File, err = f.fs.FS.Create(f.path, f.category)
-	} else {
-		f.File, err = f.fs.ReuseForWrite(oldPath, f.path, f.category)
+	} else if f.File, err = f.fs.ReuseForWrite(oldPath, f.path, f.category); err != nil {
+		_ = f.fs.FS.Remove(oldPath)
 	}
 	if err != nil {
 		f.File = nil
@@ -70,7 +72,18 @@ func (f *tableFile) openFile() (err error) {
 	return err
 }
 
+// writeBuffers closes the file at its first error, because Pebble's Abort skips Close if Sync fails.
 func (f *tableFile) writeBuffers() error {
+	if f.failure == nil {
+		if f.failure = f.flushBuffers(); f.failure != nil {
+			_ = f.Close()
+			f.File = nil
+		}
+	}
+	return f.failure
+}
+
+func (f *tableFile) flushBuffers() error {
 	if err := context.Cause(f.fs.ctx); err != nil {
 		return err
 	}

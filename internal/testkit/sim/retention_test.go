@@ -73,7 +73,7 @@ func (s *simulation) incrementThroughEveryInterface(retention time.Duration) (un
 
 func TestRetry_AfterTheRetentionAppliesNoWriteAgain(t *testing.T) {
 	// Only the longer stall outlasts the retry deadline.
-	for stallDuration, retention := range map[time.Duration]time.Duration{6 * time.Second: 5 * time.Second, 8 * time.Second: time.Millisecond, 40 * time.Second: 5 * time.Second} {
+	for stallDuration, retention := range map[time.Duration]time.Duration{8 * time.Second: 5 * time.Second, 6 * time.Second: time.Millisecond, 40 * time.Second: 5 * time.Second} {
 		t.Run(stallDuration.String(), func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
 				for _, follower := range followers[:3] {
@@ -126,7 +126,7 @@ func (s *simulation) rewindShardTime() {
 
 func TestIdempotentWrite_IsAppliedAfterShardTimeWasSetBack(t *testing.T) {
 	for name, newIncrementer := range map[string]func(*simulation, time.Duration) incrementer{
-		"stream": (*simulation).newStreamIncrementer, "http": (*simulation).newHTTPIncrementer,
+		"stream": (*simulation).newStreamIncrementer, "unary": (*simulation).newUnaryIncrementer, "http": (*simulation).newHTTPIncrementer,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
