@@ -96,3 +96,17 @@ Only `flush_leaves_cached_records` depends on the random faults, where one of th
 
 Nine of 2,500 schedules, among them seed 40259, lost a whole store to one flipped bit in a table. In each, the bit was in the properties of a table that was already open. No lookup reads those, but Pebble does when a
 chunk of a rewrite divides the table, and that error names no table. The engine now marks the tables that the chunk would have divided. I first suspected the new reuse of table files, because the failure said that no damage had been injected.
+
+## Ten thousand schedules with damage and full disks
+
+Seeds 50001 to 60000 had eight failures, from four causes. None lost a write.
+
+| Seeds | Failure | Cause | Change |
+|---|---|---|---|
+| 50424, 51686, 51741 | A TTL was wrong by 0.6 to 1.6 s | A worker that paused for up to a second read its peers' clocks late. A node that started meanwhile kept that error in its steady clock, and passed it to later ones | A sample that waited for the loop for over 100 ms lowers no estimate and starts no clock, unless that lasts for 8 s |
+| 51798 | A shard with all its voters had no leader after a power loss | A learner had the longest log, and its promotion was not committed. Its log became the floor of the comparisons, and it could not campaign | That answer is ignored if every voter has answered and they suffice |
+| 58259 | A damaged replica was never repaired | The repair held its flushes and waited for it to catch up, for which it needed a flush | The attempt ends when the replica is full |
+| 50442, 52046, 58755 | `replay_bytes` exceeded its bound just after a start with an unreadable state key | Probably the shard's last entry, which is beyond the stored commit index, pins an old segment until it is moved | **Open** |
+
+**My first rule for the learner was unsafe,** and 13,300 simulations and 3,000 schedules of the consensus simulator passed with it. It ignored every learner's answer whenever the voters' answers sufficed. A review
+built a state in which that answer was the only evidence of the applied membership, so the floor lacked a committed entry. The first rule for the clock let a loop that stays slow prevent the start of cluster time.

@@ -141,23 +141,36 @@ func TestComparison_CountsTheVotersOfAChangeThatIsNotApplied(t *testing.T) {
 	require.True(t, g.runComparison(r, connectNodes(2, 3, 4, 5, 6)))
 }
 
-// The last member is a learner, whose promotion is in some log. It has the longest log.
-func TestComparison_TakesTheFloorFromALearnerOnlyIfAMajorityCouldHaveNeededIt(t *testing.T) {
-	for memberCount, expectedIndex := range map[uint32]uint64{5: 36, 3: 37} {
-		r := newTestGroup(t, memberCount).rollBack(1, 0)
+// The last member is a learner, and has the longest log.
+func TestComparison_TakesTheFloorFromALearnerUnlessTheVotersCoverEveryMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount, silentCount uint32
+		isPromoted               bool
+		expectedIndex            uint64
+	}{
+		"pending promotion":    {5, 0, true, 36},
+		"two voters":           {3, 0, true, 37},
+		"silent voter":         {7, 1, true, 37},
+		"superseded promotion": {5, 0, false, 37},
+	} {
+		r := newTestGroup(t, test.memberCount).rollBack(1, 0)
 		promoted, applied := r.membership.CloneVT(), r.membership.CloneVT()
 		promoted.Version++
-		applied.Members[memberCount-1].Learner = true
-		r.activation.comparison = &comparison{memberships: []*nodev1.Membership{applied, promoted}, answers: map[uint64]answer{}}
-		for _, other := range applied.Members[1:] {
+		applied.Members[test.memberCount-1].Learner = true
+		c := &comparison{fenceTerm: 1, memberships: []*nodev1.Membership{applied}, answers: map[uint64]answer{}}
+		if test.isPromoted {
+			c.memberships = append(c.memberships, promoted)
+		}
+		for _, other := range applied.Members[1+test.silentCount:] {
 			end := logEnd{term: 1, index: 36}
 			if other.Learner {
 				end.index++
 			}
-			r.activation.comparison.answers[other.ReplicaId] = answer{nodeID: other.NodeId, term: 1, end: end}
+			c.answers[other.ReplicaId] = answer{nodeID: other.NodeId, term: 1, end: end}
 		}
+		r.activation.comparison = c
 		r.advanceComparison()
-		require.Equal(t, expectedIndex, r.activation.floor.index, "%d members", memberCount)
+		require.Equal(t, test.expectedIndex, r.activation.floor.index, name)
 	}
 }
 

@@ -178,13 +178,19 @@ func (g *Group) finishComparison() {
 	a.comparison, a.hasCompared = nil, true
 }
 
-// discardLearnerAnswers keeps the log of a learner, whose promotion is not applied, from becoming the floor. It
-// cannot campaign, so no candidate would reach that floor. The answers stay if the voters alone miss some majority.
+// discardLearnerAnswers keeps the log of a learner, whose promotion is not applied, from becoming the floor. It cannot
+// campaign, so no candidate would reach that floor. Every voter must have answered, and must suffice without that learner.
 func (g *Group) discardLearnerAnswers() {
 	c := g.activation.comparison
+	for _, membership := range c.memberships {
+		if silent, _ := g.countAnswers(membership); len(silent) > 0 {
+			return
+		}
+	}
 	allAnswers := maps.Clone(c.answers)
 	for _, listed := range c.memberships[0].Members {
-		if listed.Learner {
+		isPromoted := func(m *nodev1.Member) bool { return m.ReplicaId == listed.ReplicaId && !m.Learner }
+		if listed.Learner && slices.ContainsFunc(c.memberships[1:], func(pending *nodev1.Membership) bool { return slices.ContainsFunc(pending.Members, isPromoted) }) {
 			delete(c.answers, listed.ReplicaId)
 		}
 	}

@@ -272,8 +272,8 @@ func (t *runningTarget) acceptState(ctx context.Context, state *nodev1.AppliedSt
 				return nil, fmt.Errorf("replica %d of shard %d was replaced", hosted.GetID(), hosted.GetShard())
 			}
 			// It may need the flush that this repair holds in order to get there.
-			if hosted.GetAppliedIndex() < state.Index && w.IsThrottled(&hosted.Group) {
-				return nil, fmt.Errorf("replica %d of shard %d is throttled at index %d", hosted.GetID(), hosted.GetShard(), hosted.GetAppliedIndex())
+			if hosted.GetAppliedIndex() < state.Index && w.IsFull(&hosted.Group) {
+				return nil, fmt.Errorf("replica %d of shard %d takes no entries at index %d", hosted.GetID(), hosted.GetShard(), hosted.GetAppliedIndex())
 			}
 			if hosted.GetAppliedIndex() < state.Index || hosted.flush.request != nil {
 				return nil, nil

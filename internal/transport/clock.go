@@ -2,8 +2,12 @@ package transport
 
 import "github.com/dorellpay/onelog/internal/clock"
 
-// maxSampleDelay is the wait for a busy loop beyond which a sample of a peer's clock is only a lower bound.
-const maxSampleDelay = TickInterval
+const (
+	// maxSampleDelay is the wait for a busy loop beyond which a sample of a peer's clock is only a lower bound.
+	maxSampleDelay = TickInterval
+	// After maxLateWindowCount windows of such samples they count, so that a loop that stays slow still follows its peers.
+	maxLateWindowCount = 4
+)
 
 // peerClock estimates a peer's clock minus Transport.GetElapsedMilli. Delay only
 // lowers a sample, so the estimate is the highest recent one.
@@ -15,6 +19,8 @@ type peerClock struct {
 	hasWindowSample      bool
 	// hasPromptSample is false while the estimate may be low by a pause of this node's loop.
 	hasPromptSample bool
+	// lateWindowCount counts the windows since the last prompt sample.
+	lateWindowCount int
 }
 
 func (c *peerClock) addSample(bootID uint64, isSteady bool, offset int64, isPrompt bool) {
@@ -23,14 +29,17 @@ func (c *peerClock) addSample(bootID uint64, isSteady bool, offset int64, isProm
 		*c = peerClock{bootID: bootID, isKnown: true, isSteady: isSteady, offset: offset}
 	}
 	c.offset = max(c.offset, offset)
-	if isPrompt && (!c.hasWindowSample || offset > c.windowOffset) {
+	if isPrompt {
+		c.lateWindowCount = 0
+	}
+	if (isPrompt || c.lateWindowCount >= maxLateWindowCount) && (!c.hasWindowSample || offset > c.windowOffset) {
 		c.windowOffset, c.hasWindowSample, c.hasPromptSample = offset, true, true
 	}
 }
 
 // rotateWindow lets the estimate follow a clock that moved back.
 func (c *peerClock) rotateWindow() {
-	if c.hasWindowSample {
+	if c.lateWindowCount++; c.hasWindowSample {
 		c.offset, c.hasWindowSample = c.windowOffset, false
 	}
 }

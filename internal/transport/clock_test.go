@@ -19,4 +19,10 @@ func TestPeerClock_IsLoweredOnlyByPromptSamples(t *testing.T) {
 		require.Equal(t, step.expected, estimate.offset)
 		require.True(t, estimate.hasPromptSample)
 	}
+	for range maxLateWindowCount {
+		require.EqualValues(t, 4990, estimate.offset)
+		estimate.addSample(1, true, 3000, false)
+		estimate.rotateWindow()
+	}
+	require.EqualValues(t, 3000, estimate.offset, "the loop stays slow")
 }

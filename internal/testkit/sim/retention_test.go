@@ -73,8 +73,11 @@ func (s *simulation) incrementThroughEveryInterface(retention time.Duration) (un
 
 func TestRetry_AfterTheRetentionAppliesNoWriteAgain(t *testing.T) {
 	// Only the longer stall outlasts the retry deadline.
-	for stallDuration, retention := range map[time.Duration]time.Duration{8 * time.Second: 5 * time.Second, 6 * time.Second: time.Millisecond, 40 * time.Second: 5 * time.Second} {
-		t.Run(stallDuration.String(), func(t *testing.T) {
+	for _, test := range []struct{ stallDuration, retention time.Duration }{
+		{8 * time.Second, 5 * time.Second}, {8 * time.Second, time.Millisecond}, {40 * time.Second, 5 * time.Second},
+	} {
+		stallDuration, retention := test.stallDuration, test.retention
+		t.Run(fmt.Sprint(stallDuration, "_", retention), func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
 				for _, follower := range followers[:3] {
 					follower.stallDisk(stallDuration, isLogFile)
