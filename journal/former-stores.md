@@ -81,3 +81,9 @@ The planner's model and the random simulation now swap directories too.
 - A temporary store that joins takes over the machine's marker, so the real one compares its logs as after a reboot. If its shard has lost two other
   voters by then, it waits for `trust-disks`.
 - An old copy that reaches no witness and takes part is the node from then on. That includes the copy of a former store that its shard has not removed.
+
+## A decision that depended on an election
+
+With stalled disks, the test of an old disk waited for ever. The disk returned just after its node had stopped, so the controller had not yet confirmed every leader. It therefore took the store back, and its shards replaced
+its replicas, which is safe but was not the rejection that the test requires. The controller now postpones that decision while every shard has a serving majority without the store. Postponing it whenever no shard names the
+store failed two simulations, because a recovery then had no node to rebuild on.

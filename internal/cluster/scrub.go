@@ -33,7 +33,8 @@ func (c *Controller) runScrub(ctx context.Context, connections *Connections) {
 			continue
 		}
 		result := newClient(connections, topology).VerifyShard(WithRetryPolicy(ctx, RetryPolicy{Timeout: scrubRetryTimeout}), shardID)
-		if ctx.Err() != nil {
+		// A divergent replica may have been removed already, so no later pass would report it.
+		if ctx.Err() != nil && result.Verdict != VerdictDivergent {
 			return
 		}
 		c.scrubbedShards.WithLabelValues(string(result.Verdict)).Inc()

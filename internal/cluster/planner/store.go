@@ -59,6 +59,9 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 		// Neither a shard nor a recovery needs the returned store, so it is rejected as an old disk.
 		next.FormerStoreIds = slices.DeleteFunc(next.FormerStoreIds, func(storeID uint64) bool { return storeID == reported.StoreId })
 		return
+	case !isNewStore && !p.mayNeedStore(next.Id, reported.StoreId):
+		// Every shard is about to confirm that, so a change of leaders does not decide.
+		return
 	default:
 		needed := slices.DeleteFunc(slices.Clone(next.FormerStoreIds), func(storeID uint64) bool {
 			return storeID == reported.StoreId || p.isRemovedEverywhere(next.Id, storeID)
@@ -70,6 +73,26 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 		replaceStore(next, reported.StoreId)
 	}
 	next.PeerAddress, next.HttpAddress, next.Zone = reported.PeerAddress, reported.HttpAddress, reported.Zone
+}
+
+// mayNeedStore reports whether some shard has the store as a member, or lacks a serving majority and so may need a recovery.
+func (p *Planner) mayNeedStore(nodeID uint32, storeID uint64) bool {
+	for id := range p.shards {
+		membership, balance := p.shards[id].membership, 0
+		for _, member := range membership.GetMembers() {
+			switch node := p.nodes[member.NodeId]; {
+			case member.Learner:
+			case node != nil && node.isServing() && node.descriptor.StoreId == member.StoreId:
+				balance++
+			default:
+				balance--
+			}
+		}
+		if balance <= 0 || FindMember(membership, nodeID).GetStoreId() == storeID {
+			return true
+		}
+	}
+	return false
 }
 
 // isRemovedEverywhere reports whether every shard has a leader, and has stored a membership without the store.
