@@ -110,3 +110,11 @@ Seeds 50001 to 60000 had eight failures, from four causes. None lost a write.
 
 **My first rule for the learner was unsafe,** and 13,300 simulations and 3,000 schedules of the consensus simulator passed with it. It ignored every learner's answer whenever the voters' answers sufficed. A review
 built a state in which that answer was the only evidence of the applied membership, so the floor lacked a committed entry. The first rule for the clock let a loop that stays slow prevent the start of cluster time.
+
+## A read error that dropped records
+
+Seeds 60001 to 65000 had four more cases of the open excess of `replay_bytes` (60421, 60787, 61780 and 62979), and seed 61791, in which the scrub found a replica with 151 of 183 records. One read of a table had failed during a rewrite.
+To find the bounds of what remains of a divided table, Pebble v2.1.7 seeks in it, and does not check the iterator's error. It took the failure for the end of the table, and dropped the remainder. Release 1.0.0 has the same fault.
+The engine's test of every failing operation had missed it, because its cache held that block.
+
+The error cannot be returned through Pebble, and a comparison afterwards would come after the MANIFEST is durable. So a failed read or checksum of a table that is being divided now fails the engine, which discards every later change of the MANIFEST.

@@ -84,29 +84,6 @@ func (e *Engine) addDamagedTable(owner *shard, name string, cause error) {
 	}
 }
 
-// confineExciseError marks the tables that an excise would have divided. Pebble reads their properties,
-// which no lookup does, and names no table if that fails. It returns any other error unchanged.
-func (e *Engine) confineExciseError(excise pebble.KeyRange, err error) error {
-	if !excise.Valid() || !pebble.IsCorruptionError(err) || isIOError(err) || pebble.ExtractDataCorruptionInfo(err) != nil {
-		return err
-	}
-	owner := e.findShard(excise.Start)
-	levels, _ := e.db.SSTables(pebble.WithKeyRangeFilter(excise.Start, excise.End))
-	divided := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool {
-		return bytes.Compare(table.Smallest.UserKey, excise.Start) >= 0 && bytes.Compare(table.Largest.UserKey, excise.End) < 0
-	})
-	isShared := func(table pebble.SSTableInfo) bool {
-		return e.findShard(table.Smallest.UserKey) != owner || e.findShard(table.Largest.UserKey) != owner
-	}
-	if len(divided) == 0 || slices.ContainsFunc(divided, isShared) {
-		return err
-	}
-	for _, table := range divided {
-		e.addDamagedTable(owner, getFileName(table), err)
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
 func (e *Engine) runDamageTracker() {
 	for {
 		select {

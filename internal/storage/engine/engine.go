@@ -262,14 +262,14 @@ func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble
 	}
 	e.setPreviousTables(previous)
 	if excise.Valid() {
-		_, err = e.db.IngestAndExcise(context.Background(), paths, nil, nil, excise)
+		err = e.ingestAndExcise(paths, excise)
 	} else {
 		err = e.db.Ingest(context.Background(), paths)
 	}
 	e.setPreviousTables(nil)
 	_ = previous.Close() // It has read nothing, so it has no error.
 	// Pebble does not see a failed MANIFEST write: see guardedFS.
-	if err = cmp.Or(e.fs.getFailure(), e.confineExciseError(excise, err)); err != nil {
+	if err = cmp.Or(e.fs.getFailure(), err); err != nil {
 		return e.checkError(err)
 	}
 	e.refreshStats()

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -31,6 +32,8 @@ type guardedFS struct {
 	onFailure atomic.Pointer[func(error)]
 	// ingestContext is the context of the ingestion in progress, if any.
 	ingestContext atomic.Pointer[context.Context]
+	// dividedTables is nil except during an excise: see ingestAndExcise.
+	dividedTables atomic.Pointer[[]pebble.SSTableInfo]
 	// tableBytes and metadataBytes count the bytes written.
 	tableBytes, metadataBytes atomic.Uint64
 	// pauseCompaction follows each piece of a compaction's output.
@@ -127,10 +130,8 @@ func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 		return file, fs.checkOpenError(err)
 	} else if !isTable(name) {
 		return &metadataFile{File: file, fs: fs}, nil
-	} else if inode := fs.pool.openTable(name); inode != nil {
-		return &openedTable{File: file, pool: &fs.pool, inode: inode}, nil
 	}
-	return file, nil
+	return &openedTable{File: file, fs: fs, path: name, inode: fs.pool.openTable(name)}, nil
 }
 
 func (fs *guardedFS) Link(oldName, newName string) error {

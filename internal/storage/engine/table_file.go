@@ -137,14 +137,26 @@ func (f *tableFile) Close() error {
 	return f.File.Close()
 }
 
-// openedTable is a table that is open for reading, and may enter the pool afterwards.
+// openedTable is a table that is open for reading.
 type openedTable struct {
 	vfs.File
-	pool  *filePool
+	fs   *guardedFS
+	path string
+	// inode is nil for a file that never enters the pool.
 	inode *tableInode
 }
 
+func (f *openedTable) ReadAt(buffer []byte, offset int64) (int, error) {
+	size, err := f.File.ReadAt(buffer, offset)
+	if err != nil {
+		f.fs.checkTableRead(f.path, err)
+	}
+	return size, err
+}
+
 func (f *openedTable) Close() error {
-	defer f.pool.closeTable(f.inode)
+	if f.inode != nil {
+		defer f.fs.pool.closeTable(f.inode)
+	}
 	return f.File.Close()
 }

@@ -92,6 +92,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 				if e.recordDamagedTable(&info) == nil {
 					_ = e.checkError(info.Details)
 				}
+				e.fs.checkTableRead(info.Path, info.Details)
 			},
 			BackgroundError: e.handleCompactionError,
 		},
