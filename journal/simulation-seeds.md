@@ -118,3 +118,4 @@ To find the bounds of what remains of a divided table, Pebble v2.1.7 seeks in it
 The engine's test of every failing operation had missed it, because its cache held that block.
 
 The error cannot be returned through Pebble, and a comparison afterwards would come after the MANIFEST is durable. So a failed read or checksum of a table that is being divided now fails the engine, which discards every later change of the MANIFEST.
+With that, seeds 60001 to 70000 fail only through the excess of `replay_bytes`, in those four and in 65254.

@@ -177,3 +177,21 @@ Three things went wrong or nearly did:
 - **A file is now created later than Pebble believes.** Pebble skips its sync of the directory if another one has followed its call of `Create`, so a power loss could have left the MANIFEST with a missing table. A table now syncs the directory itself.
 - **After a crash, an obsolete name can be a link to a live table,** because a rename between two directories is durable in one of them first. Pebble's deletion of that name at the start must not pool the file. The pool takes only files that its process wrote.
 - **A node on a full disk could not start** in one simulation. The start copied the MANIFEST before it deleted the staged tables. It now deletes them first, and the pool syncs its removals. I made both changes together.
+
+## Five minutes at the default budgets, before the pool
+
+`docs/performance.md` has the later series, whose machine had far more stalls, for the floor too. The two series do not show whether the changes between them cost anything.
+
+The runs below followed each other on one machine, and none had an error. Those of OneLog had 100 s of warm-up. The last column is the time for which the virtual CPUs waited for the host.
+
+| 45 nodes at 250,000 writes/s | p50, ms | p99, ms | p99.9, ms | Server cores | Memory, GB | Stolen CPU time, s |
+|---|---|---|---|---|---|---|
+| The floor, 150 s | 3.3 | 6.4 | 8.4 | | | 2 |
+| **OneLog** | 4.4 | 30 | 73 | 14 | 34 | 73 |
+| Release 1.0.0 | 23 | 119 | 195 | 24 | 38 | 10 |
+| **OneLog** | 4.2 | 13 | 37 | 14 | 34 | 6 |
+| The floor, 150 s | 3.4 | 23 | 36 | | | 106 |
+| **OneLog** | 5.4 | 28 | 42 | 14 | 34 | 1,474 |
+
+The warm-up lets the new logs reach their size. One run with only 5 s of it had a p99 of 30 ms. These runs include flushes and expiry, but **little or no compaction**, which starts once a shard has flushed twelve times,
+after about ten minutes. A longer run has not been measured. With a replay budget of 192 MiB, which compacts from the third minute, one run had a p99 of 40 ms.

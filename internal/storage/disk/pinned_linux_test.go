@@ -69,12 +69,13 @@ func TestPinnedFS_NeverChangesTheDirectoryThatReplacesItsOwn(t *testing.T) {
 				require.Equal(t, expected, readTree(t, replacedPath))
 
 				// A symbolic link in the pinned directory is that directory's own entry.
+				otherPath := replacedPath
 				if replacedPath == "parent/data/log" && kind == "symlink" {
-					replacedPath = filepath.Join(otherRoot, replacedPath)
+					otherPath = filepath.Join(otherRoot, replacedPath)
 				}
 				err = pinned.RemoveAll("parent/data/log")
-				require.Equal(t, replacedPath == "parent/data/log", err != nil, "RemoveAll returned %v", err)
-				require.Equal(t, expected, readTree(t, replacedPath))
+				require.Equal(t, otherPath == "parent/data/log", err != nil, "RemoveAll returned %v", err)
+				require.Equal(t, expected, readTree(t, otherPath))
 			})
 		}
 	}
