@@ -27,7 +27,7 @@ import (
 )
 
 // releasedCommits has the released commit of each earlier format version, from 1, which is release 1.0.0.
-var releasedCommits = []string{"9f1453e", "cd3bed9"}
+var releasedCommits = []string{"9f1453e", "cd3bed9", "1e4daa5"}
 
 // maxBenchInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
