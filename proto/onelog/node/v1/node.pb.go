@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -184,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Empty struct {
@@ -236,8 +236,17 @@ type NodeDescriptor struct {
 	// Earlier stores of the node, which may return. One is listed at least until
 	// every shard has committed its removal. Any other store must not serve. Format version 3.
 	FormerStoreIds []uint64 `protobuf:"fixed64,8,rep,packed,name=former_store_ids,json=formerStoreIds,proto3" json:"former_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The path and the mounts of the data directory. Only a directory at this location
+	// replaces the store without an operator. Empty for a release that reports none.
+	Location string `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
+	// A node of another cluster has answered at client_address since the store last served.
+	IsAddressReused bool `protobuf:"varint,10,opt,name=is_address_reused,json=isAddressReused,proto3" json:"is_address_reused,omitempty"`
+	// The store is a former one that was taken back, and has not caught up since.
+	HasReturnedStore bool `protobuf:"varint,11,opt,name=has_returned_store,json=hasReturnedStore,proto3" json:"has_returned_store,omitempty"`
+	// By store ID, a position that the log had reached before the store was replaced.
+	FormerPositions map[uint64]*LogPosition `protobuf:"bytes,12,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeDescriptor) Reset() {
@@ -326,6 +335,95 @@ func (x *NodeDescriptor) GetFormerStoreIds() []uint64 {
 	return nil
 }
 
+func (x *NodeDescriptor) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *NodeDescriptor) GetIsAddressReused() bool {
+	if x != nil {
+		return x.IsAddressReused
+	}
+	return false
+}
+
+func (x *NodeDescriptor) GetHasReturnedStore() bool {
+	if x != nil {
+		return x.HasReturnedStore
+	}
+	return false
+}
+
+func (x *NodeDescriptor) GetFormerPositions() map[uint64]*LogPosition {
+	if x != nil {
+		return x.FormerPositions
+	}
+	return nil
+}
+
+// LogPosition is a durable position of a store's log.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootNumber    uint64                 `protobuf:"varint,1,opt,name=boot_number,json=bootNumber,proto3" json:"boot_number,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LogPosition) GetBootNumber() uint64 {
+	if x != nil {
+		return x.BootNumber
+	}
+	return 0
+}
+
+func (x *LogPosition) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *LogPosition) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The preferred leader comes first.
@@ -341,7 +439,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[2]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +451,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[2]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +464,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{2}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placement) GetNodeIds() []uint32 {
@@ -420,7 +518,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[3]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +530,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[3]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +543,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Topology) GetClusterId() uint64 {
@@ -546,7 +644,7 @@ type ValidReplicas struct {
 
 func (x *ValidReplicas) Reset() {
 	*x = ValidReplicas{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +656,7 @@ func (x *ValidReplicas) String() string {
 func (*ValidReplicas) ProtoMessage() {}
 
 func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[4]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +669,7 @@ func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidReplicas.ProtoReflect.Descriptor instead.
 func (*ValidReplicas) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ValidReplicas) GetReplicaIds() []uint64 {
@@ -608,7 +706,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +718,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +731,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restore) GetManifestDigest() []byte {
@@ -663,7 +761,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +773,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +786,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -733,7 +831,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +843,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +856,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -805,14 +903,17 @@ type AppliedState struct {
 	Rewinds []*Rewind `protobuf:"bytes,11,rep,name=rewinds,proto3" json:"rewinds,omitempty"`
 	// The highest time_ms and last_version of all rewinds, including those that have
 	// left the list. Releases that lack the field ignore it, so no checksum of replicas covers it.
-	RewindBound   *Rewind `protobuf:"bytes,12,opt,name=rewind_bound,json=rewindBound,proto3" json:"rewind_bound,omitempty"`
+	RewindBound *Rewind `protobuf:"bytes,12,opt,name=rewind_bound,json=rewindBound,proto3" json:"rewind_bound,omitempty"`
+	// The first entries of some terms, in ascending order. They reveal a replica with another
+	// history. Releases that lack the field drop it, so no checksum of replicas covers it.
+	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +925,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +938,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -924,6 +1025,66 @@ func (x *AppliedState) GetRewindBound() *Rewind {
 	return nil
 }
 
+func (x *AppliedState) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+// TermStart is the first committed entry of a term.
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TermStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Rewind records that shard time was set back. A record stays expired if its
 // version is at most last_version and it expires by time_ms.
 type Rewind struct {
@@ -936,7 +1097,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1109,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1122,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -991,7 +1152,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1164,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1177,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -1046,7 +1207,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1219,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1232,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1114,7 +1275,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1287,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1300,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -1204,7 +1365,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1377,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1390,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -1440,15 +1601,17 @@ type NodeStatus struct {
 	// The only recovery whose steps the store accepts. 0 after a start.
 	RecoveryId uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	// The disk counts as full while free_bytes is below reserve_bytes.
-	FreeBytes     uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	ReserveBytes  uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// Absent without an open store.
+	LogPosition   *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1623,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1636,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -1630,6 +1793,13 @@ func (x *NodeStatus) GetReserveBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetLogPosition() *LogPosition {
+	if x != nil {
+		return x.LogPosition
+	}
+	return nil
+}
+
 // Load holds counters since the store was opened. The increase of a busy time,
 // divided by that of elapsed_ns, is the utilization of that resource.
 type Load struct {
@@ -1658,7 +1828,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1840,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1853,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -1749,14 +1919,16 @@ type JoinRequest struct {
 	NodeId uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Creates an empty replica of every shard that the topology places here.
 	// Replica IDs are 1, 2, ... in placement order. Only init sets it.
-	Bootstrap     bool `protobuf:"varint,3,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bootstrap bool `protobuf:"varint,3,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	// An operator has accepted the node's location, which an older controller does not record.
+	AcceptsLocation bool `protobuf:"varint,4,opt,name=accepts_location,json=acceptsLocation,proto3" json:"accepts_location,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1940,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1953,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -1805,6 +1977,13 @@ func (x *JoinRequest) GetBootstrap() bool {
 	return false
 }
 
+func (x *JoinRequest) GetAcceptsLocation() bool {
+	if x != nil {
+		return x.AcceptsLocation
+	}
+	return false
+}
+
 type ChangeMembershipRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -1820,7 +1999,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2011,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2024,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -1893,7 +2072,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2084,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2097,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -1948,7 +2127,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2139,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2152,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -2006,7 +2185,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2197,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2210,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -2051,7 +2230,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2242,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2255,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -2103,7 +2282,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2294,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2307,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -2158,7 +2337,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2349,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2362,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -2211,7 +2390,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2402,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2415,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -2270,7 +2449,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2461,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2474,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -2326,7 +2505,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2517,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2530,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -2395,7 +2574,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2586,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2599,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -2489,7 +2668,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2680,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2693,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -2538,7 +2717,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2729,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2742,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -2614,7 +2793,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2805,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2818,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -2669,7 +2848,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2860,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2873,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -2734,7 +2913,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2925,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2938,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -2807,7 +2986,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2998,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +3011,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -2860,7 +3039,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3051,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3064,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -2914,7 +3093,7 @@ var File_onelog_node_v1_node_proto protoreflect.FileDescriptor
 const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x19onelog/node/v1/node.proto\x12\x0eonelog.node.v1\"\a\n" +
-	"\x05Empty\"\xe1\x02\n" +
+	"\x05Empty\"\x98\x05\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -2923,12 +3102,25 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x19\n" +
 	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12:\n" +
 	"\x05state\x18\a \x01(\x0e2$.onelog.node.v1.NodeDescriptor.StateR\x05state\x12(\n" +
-	"\x10former_store_ids\x18\b \x03(\x06R\x0eformerStoreIds\"=\n" +
+	"\x10former_store_ids\x18\b \x03(\x06R\x0eformerStoreIds\x12\x1a\n" +
+	"\blocation\x18\t \x01(\tR\blocation\x12*\n" +
+	"\x11is_address_reused\x18\n" +
+	" \x01(\bR\x0fisAddressReused\x12,\n" +
+	"\x12has_returned_store\x18\v \x01(\bR\x10hasReturnedStore\x12^\n" +
+	"\x10former_positions\x18\f \x03(\v23.onelog.node.v1.NodeDescriptor.FormerPositionsEntryR\x0fformerPositions\x1a_\n" +
+	"\x14FormerPositionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.onelog.node.v1.LogPositionR\x05value:\x028\x01\"=\n" +
 	"\x05State\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x0e\n" +
 	"\n" +
-	"STATE_DEAD\x10\x02\"y\n" +
+	"STATE_DEAD\x10\x02\"_\n" +
+	"\vLogPosition\x12\x1f\n" +
+	"\vboot_number\x18\x01 \x01(\x04R\n" +
+	"bootNumber\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"y\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
@@ -2968,7 +3160,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
-	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xe5\x03\n" +
+	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xa1\x04\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -2985,7 +3177,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10retention_lag_ms\x18\n" +
 	" \x01(\x12R\x0eretentionLagMs\x120\n" +
 	"\arewinds\x18\v \x03(\v2\x16.onelog.node.v1.RewindR\arewinds\x129\n" +
-	"\frewind_bound\x18\f \x01(\v2\x16.onelog.node.v1.RewindR\vrewindBound\"D\n" +
+	"\frewind_bound\x18\f \x01(\v2\x16.onelog.node.v1.RewindR\vrewindBound\x12:\n" +
+	"\vterm_starts\x18\x14 \x03(\v2\x19.onelog.node.v1.TermStartR\n" +
+	"termStarts\"5\n" +
+	"\tTermStart\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"D\n" +
 	"\x06Rewind\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"D\n" +
@@ -3037,7 +3234,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"divergence\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
-	"lacksSpace\"\x98\b\n" +
+	"lacksSpace\"\xd8\b\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -3067,7 +3264,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"recoveryId\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
-	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x1a;\n" +
+	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12>\n" +
+	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
@@ -3087,11 +3285,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\rrequest_count\x18\x05 \x01(\x04R\frequestCount\x12'\n" +
 	"\x0fsaturation_rate\x18\x06 \x01(\x04R\x0esaturationRate\x12&\n" +
 	"\x0fmachine_busy_ns\x18\a \x01(\x04R\rmachineBusyNs\x12\"\n" +
-	"\ris_read_bound\x18\b \x01(\bR\visReadBound\"z\n" +
+	"\ris_read_bound\x18\b \x01(\bR\visReadBound\"\xa5\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\btopology\x18\x01 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1c\n" +
-	"\tbootstrap\x18\x03 \x01(\bR\tbootstrap\"\xbc\x02\n" +
+	"\tbootstrap\x18\x03 \x01(\bR\tbootstrap\x12)\n" +
+	"\x10accepts_location\x18\x04 \x01(\bR\x0facceptsLocation\"\xbc\x02\n" +
 	"\x17ChangeMembershipRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12F\n" +
@@ -3223,122 +3422,129 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
 	(ChangeMembershipRequest_Action)(0), // 2: onelog.node.v1.ChangeMembershipRequest.Action
 	(*Empty)(nil),                       // 3: onelog.node.v1.Empty
 	(*NodeDescriptor)(nil),              // 4: onelog.node.v1.NodeDescriptor
-	(*Placement)(nil),                   // 5: onelog.node.v1.Placement
-	(*Topology)(nil),                    // 6: onelog.node.v1.Topology
-	(*ValidReplicas)(nil),               // 7: onelog.node.v1.ValidReplicas
-	(*Restore)(nil),                     // 8: onelog.node.v1.Restore
-	(*Member)(nil),                      // 9: onelog.node.v1.Member
-	(*Membership)(nil),                  // 10: onelog.node.v1.Membership
-	(*AppliedState)(nil),                // 11: onelog.node.v1.AppliedState
-	(*Rewind)(nil),                      // 12: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 13: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 14: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 15: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 16: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 17: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 18: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 19: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 20: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 21: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 22: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 23: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 24: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 25: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 26: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 27: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 28: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 29: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 30: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 31: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 32: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 33: onelog.node.v1.Repair
-	(*EntryBatch)(nil),                  // 34: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 35: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 36: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 37: onelog.node.v1.Checksum
-	nil,                                 // 38: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 39: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*LogPosition)(nil),                 // 5: onelog.node.v1.LogPosition
+	(*Placement)(nil),                   // 6: onelog.node.v1.Placement
+	(*Topology)(nil),                    // 7: onelog.node.v1.Topology
+	(*ValidReplicas)(nil),               // 8: onelog.node.v1.ValidReplicas
+	(*Restore)(nil),                     // 9: onelog.node.v1.Restore
+	(*Member)(nil),                      // 10: onelog.node.v1.Member
+	(*Membership)(nil),                  // 11: onelog.node.v1.Membership
+	(*AppliedState)(nil),                // 12: onelog.node.v1.AppliedState
+	(*TermStart)(nil),                   // 13: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 14: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 15: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 16: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 17: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 18: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 19: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 20: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 21: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 22: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 23: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 24: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 25: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 26: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 27: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 28: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 29: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 30: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 31: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 32: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 33: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 34: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 35: onelog.node.v1.Repair
+	(*EntryBatch)(nil),                  // 36: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 37: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 38: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 39: onelog.node.v1.Checksum
+	nil,                                 // 40: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 41: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 42: onelog.node.v1.RecoveryCondition.ReplicasEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	4,  // 1: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
-	5,  // 2: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	8,  // 3: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
-	7,  // 4: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	9,  // 5: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	10, // 6: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	13, // 7: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	12, // 8: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	12, // 9: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	10, // 10: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 11: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 12: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	16, // 13: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	38, // 14: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	18, // 15: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	6,  // 16: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 17: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	10, // 18: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	39, // 19: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	26, // 20: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	6,  // 21: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	26, // 22: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	9,  // 23: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	26, // 24: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	33, // 25: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	30, // 26: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	11, // 27: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	27, // 28: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	15, // 29: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	19, // 30: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	19, // 31: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	6,  // 32: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 33: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	20, // 34: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	21, // 35: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	22, // 36: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	23, // 37: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	24, // 38: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	25, // 39: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	28, // 40: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	35, // 41: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	32, // 42: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	32, // 43: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	29, // 44: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	29, // 45: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	36, // 46: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 47: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	17, // 48: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 49: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 50: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 51: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	6,  // 52: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	10, // 53: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 54: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 55: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 56: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 57: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 58: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 59: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	31, // 60: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	35, // 61: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	34, // 62: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	35, // 63: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	37, // 64: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	37, // 65: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 66: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	48, // [48:67] is the sub-list for method output_type
-	29, // [29:48] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	40, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	4,  // 2: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
+	6,  // 3: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
+	9,  // 4: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	8,  // 5: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
+	10, // 6: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	11, // 7: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	15, // 8: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	14, // 9: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	14, // 10: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	13, // 11: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	11, // 12: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 13: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 14: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	18, // 15: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	41, // 16: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	20, // 17: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	5,  // 18: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	7,  // 19: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 20: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	11, // 21: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	42, // 22: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	28, // 23: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	7,  // 24: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	28, // 25: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 26: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	28, // 27: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	35, // 28: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	32, // 29: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	12, // 30: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	5,  // 31: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	29, // 32: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	17, // 33: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	21, // 34: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	21, // 35: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	7,  // 36: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 37: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	22, // 38: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	23, // 39: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	24, // 40: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	25, // 41: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	26, // 42: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	27, // 43: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	30, // 44: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	37, // 45: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	34, // 46: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	34, // 47: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	31, // 48: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	31, // 49: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	38, // 50: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 51: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	19, // 52: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 53: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 54: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 55: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	7,  // 56: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	11, // 57: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 58: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 59: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 60: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 61: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 62: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 63: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	33, // 64: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	37, // 65: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	36, // 66: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	37, // 67: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	39, // 68: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	39, // 69: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 70: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	52, // [52:71] is the sub-list for method output_type
+	33, // [33:52] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -3352,7 +3558,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
