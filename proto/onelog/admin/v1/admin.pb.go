@@ -261,8 +261,10 @@ type SetNodeAddressRequest struct {
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The node at this address has the node's store, or is empty.
 	ClientAddress string `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Lets an empty or damaged data directory at another location replace the node's store.
+	AcceptsLocation bool `protobuf:"varint,3,opt,name=accepts_location,json=acceptsLocation,proto3" json:"accepts_location,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetNodeAddressRequest) Reset() {
@@ -307,6 +309,13 @@ func (x *SetNodeAddressRequest) GetClientAddress() string {
 		return x.ClientAddress
 	}
 	return ""
+}
+
+func (x *SetNodeAddressRequest) GetAcceptsLocation() bool {
+	if x != nil {
+		return x.AcceptsLocation
+	}
+	return false
 }
 
 type FenceStoresRequest struct {
@@ -427,10 +436,11 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x0fAddNodesRequest\x12)\n" +
 	"\x10client_addresses\x18\x01 \x03(\tR\x0fclientAddresses\"*\n" +
 	"\rNodeSelection\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"W\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x82\x01\n" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\"R\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12)\n" +
+	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"R\n" +
 	"\x12FenceStoresRequest\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12\x1f\n" +
 	"\vrecovery_id\x18\x02 \x01(\x04R\n" +

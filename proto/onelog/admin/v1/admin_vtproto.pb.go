@@ -145,6 +145,7 @@ func (m *SetNodeAddressRequest) CloneVT() *SetNodeAddressRequest {
 	r := new(SetNodeAddressRequest)
 	r.NodeId = m.NodeId
 	r.ClientAddress = m.ClientAddress
+	r.AcceptsLocation = m.AcceptsLocation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -349,6 +350,9 @@ func (this *SetNodeAddressRequest) EqualVT(that *SetNodeAddressRequest) bool {
 		return false
 	}
 	if this.ClientAddress != that.ClientAddress {
+		return false
+	}
+	if this.AcceptsLocation != that.AcceptsLocation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -706,6 +710,16 @@ func (m *SetNodeAddressRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsLocation {
+		i--
+		if m.AcceptsLocation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ClientAddress) > 0 {
 		i -= len(m.ClientAddress)
 		copy(dAtA[i:], m.ClientAddress)
@@ -921,6 +935,9 @@ func (m *SetNodeAddressRequest) SizeVT() (n int) {
 	l = len(m.ClientAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsLocation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1683,6 +1700,26 @@ func (m *SetNodeAddressRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClientAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLocation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLocation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2633,6 +2670,26 @@ func (m *SetNodeAddressRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClientAddress = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLocation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLocation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
