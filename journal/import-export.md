@@ -31,7 +31,7 @@ The per-key rule compared only with the current record, and a deleted or expired
 
 The first imported record sets the fence to the shard's counter, and an absent key keeps only a version above it. Any write that can make a key absent removes the fence, so the next imported record sets a higher one. The exception is an expiring record that the import stores unchanged under an absent key: an export lists a key once, so that import cannot meet the key again. The fence then names the import, and any other import sets a new one. The fence is in the log and in the applied state, because a fence in the leader's memory would lose versions at each election. An ordinary write pays one comparison. State without a fence, such as older data or a restored shard, is safe as it is.
 
-What remains is an input that lists a key again after its first record has expired. Detecting that needs the tombstones.
+What remains is an input that lists a key again after its first record has expired. [The command now detects that](reused-versions.md).
 
 For the source's keys, `export` writes a `version_counter` line, which `import` sends to every shard, since the shard count may differ. It is rounded up to a multiple of 2^40 with at least that margin, which covers writes after the export, and lets the first shard's line serve for all. A last line was the first idea, but records that get new versions need the counter before them.
 

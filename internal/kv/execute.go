@@ -70,10 +70,10 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, ttlStart, la
 	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
 	resultBytes := 0
 	for index, operation := range operations {
-		current := scratch.records[index]
+		current, isUncommitted := scratch.records[index], false
 		for _, earlier := range scratch.writes {
 			if bytes.Equal(operations[earlier.operationIndex].Key, operation.Key) {
-				current = earlier.record
+				current, isUncommitted = earlier.record, true
 			}
 		}
 		if current.IsExpired(shardTime) {
@@ -87,6 +87,10 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, ttlStart, la
 				fmt.Sprintf("the values read are at least %d bytes, the limit is %d", resultBytes, maxResultBytes))
 		}
 		if failure != nil {
+			// The versions of the discarded writes go to later requests.
+			if isUncommitted && current.Version != 0 && len(failure.Results) > 0 {
+				failure.Results[0].Version = request.UnassignedVersion
+			}
 			scratch.writes = scratch.writes[:0]
 			failure.FailedIndex = uint32(index)
 			return failure

@@ -4,9 +4,12 @@ import (
 	"bytes"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
+
+const microsecondsPerMillisecond = 1000
 
 // executeImport stores an imported record unless the key already has it. The
 // key's version never falls, and never names two contents.
@@ -17,9 +20,10 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	operation := task.Request.Operations[0]
 	imported, response := operation.Imported, newResponse(onelogv1.Outcome_OUTCOME_APPLIED, 1)
 	if imported.VersionCounter != 0 {
-		// The fence comes first, because no key has had the skipped versions.
+		// The fence comes first, because no key has had the skipped versions. A shard takes less than one
+		// write per microsecond, so the time exceeds the versions of an earlier cluster with the same input.
 		fence := e.ensureFence(imported.ImportId)
-		e.lastVersion = max(e.lastVersion, imported.VersionCounter)
+		e.lastVersion = max(e.lastVersion, imported.VersionCounter, e.time.Deadline*microsecondsPerMillisecond)
 		e.setFence(fence)
 		return response
 	}
@@ -68,7 +72,8 @@ func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, current
 	fence, version := e.ensureFence(imported.ImportId), imported.Version
 	// A rewind would take a record with an old version for one that expired before it.
 	isRewound := expiresAt > e.time.Deadline && e.time.HasExpired(keyspace.KindData, keyspace.Record{Version: version, ExpiresAt: expiresAt})
-	if isRewound || version <= currentVersion || currentVersion == 0 && version <= fence.Version {
+	exhaustsCounter := version > max(e.lastVersion, request.MaxImportedVersion)
+	if isRewound || exhaustsCounter || version <= currentVersion || currentVersion == 0 && version <= fence.Version {
 		version = e.lastVersion + 1
 	}
 	e.lastVersion = max(e.lastVersion, version)

@@ -65,7 +65,7 @@ func TestImportedPut_KeepsVersionsOfSeveralImportsWithoutExpiry(t *testing.T) {
 
 func TestImportedCounter_RaisesNewVersionsAndKeepsImportedOnes(t *testing.T) {
 	shard := newTestShard(t)
-	for _, counter := range []uint64{1000, 10} {
+	for _, counter := range []uint64{5_000_000, 10} {
 		message := buildPut("a", nil, 0)
 		message.Operations[0].Imported = &onelogv1.Imported{VersionCounter: counter}
 		shard.executeRequest(message)
@@ -73,7 +73,7 @@ func TestImportedCounter_RaisesNewVersionsAndKeepsImportedOnes(t *testing.T) {
 	shard.applyAll()
 	shard.restartShard()
 	require.EqualValues(t, 7, shard.importRecord(1, "a", 7, 0))
-	require.EqualValues(t, 1001, shard.executeRequest(buildPut("b", nil, 0)).Results[0].Version)
+	require.EqualValues(t, 5_000_001, shard.executeRequest(buildPut("b", nil, 0)).Results[0].Version)
 }
 
 // Each import lists a key once, as an export does, and imports interleave.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -37,6 +38,9 @@ func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, r
 		failed := &onelogv1.Response{
 			Outcome: onelogv1.Outcome_OUTCOME_CONDITION_FAILED, FailedIndex: uint32(index),
 			Results: []*onelogv1.Result{{Version: current.version}},
+		}
+		if current.version > m.lastVersion {
+			failed.Results[0].Version = request.UnassignedVersion
 		}
 		refuse := func(code onelogv1.ErrorCode) *onelogv1.Response {
 			return &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_NOT_APPLIED, FailedIndex: uint32(index), Error: &onelogv1.Error{Code: code}}

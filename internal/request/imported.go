@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// MaxImportedVersion leaves a shard's version counter room to grow.
+	// MaxImportedVersion is the highest record version that raises a shard's counter, which needs room to grow.
 	MaxImportedVersion = 1 << 62
 	// MaxVersionCounter admits the counter of a shard that has imported MaxImportedVersion.
 	MaxVersionCounter = 1 << 63
+	// MinVersionCounter raises a shard's counter only to the cluster time in microseconds.
+	MinVersionCounter = 1
 	// MaxImportBatchSize bounds ImportPosition.index. It keeps a batch well below the requests that one shard admits.
 	MaxImportBatchSize = 2048
 	// UnassignedVersion is beyond the reach of every version counter.
@@ -34,8 +36,8 @@ func validateImported(request *onelogv1.Request) *onelogv1.Error {
 		if version != 0 || len(operation.Imported.IdempotencyKey) > 0 || len(operation.Value) > 0 {
 			return NewInvalidError("version_counter excludes version, idempotency_key and value")
 		}
-	case version == 0 || version > MaxImportedVersion:
-		return NewInvalidError("version %d is outside the range 1 to %d", version, uint64(MaxImportedVersion))
+	case version == 0 || version > MaxVersionCounter:
+		return NewInvalidError("version %d is outside the range 1 to %d", version, uint64(MaxVersionCounter))
 	}
 	valueLimit := MaxValueSize
 	if len(operation.Imported.IdempotencyKey) > 0 {

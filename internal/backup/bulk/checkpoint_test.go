@@ -42,6 +42,7 @@ func (s *trackingStore) Submit(_ context.Context, message *onelogv1.Request, don
 	operation, position := message.Operations[0], message.ImportPosition
 	shardID := keyspace.GetShard(keyspace.GetSlot(operation.Key), trackedShardCount)
 	switch id := [3]uint64{uint64(shardID), position.GetBatch(), uint64(position.GetIndex())}; {
+	case operation.Imported.GetVersionCounter() != 0:
 	case position.GetEndsImport():
 		s.endedCount++
 	case position != nil && (position.Batch < s.lastBatches[shardID] || s.isPositionWritten[id]):

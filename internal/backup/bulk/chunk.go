@@ -94,13 +94,21 @@ func newChunkReader(input io.Reader) *chunkReader {
 	return &chunkReader{input: bufio.NewReaderSize(newTextReader(input), maxLineSize), digest: xxhash.New()}
 }
 
-// skipPrefix reads the prefix instead of seeking, to prove that it is unchanged.
-func (r *chunkReader) skipPrefix(prefix Position) error {
+// skipPrefix reads the prefix instead of seeking, to prove that it is unchanged and to add its keys to expiring.
+func (r *chunkReader) skipPrefix(prefix Position, expiring expiringKeys) error {
 	if prefix == (Position{}) {
 		return nil
 	}
-	if _, err := io.CopyN(r.digest, r.input, prefix.ByteCount); err != nil && !errors.Is(err, io.EOF) {
-		return err
+	prefixReader := chunkReader{input: bufio.NewReaderSize(io.LimitReader(r.input, prefix.ByteCount), maxLineSize), digest: r.digest}
+	for !prefixReader.isAtEnd {
+		c := prefixReader.readChunk(chunkLineCount)
+		if c.err != nil {
+			return c.err
+		}
+		if c.decodeLines(1); c.err != nil {
+			return errors.Join(ErrInputChanged, c.err)
+		}
+		expiring.markRepeats(c)
 	}
 	if r.digest.Sum64() != prefix.Checksum {
 		return ErrInputChanged

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -71,11 +72,12 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	group, groupCtx := errgroup.WithContext(ctx)
 	chunks, pending := make(chan *chunk, pipelineDepth), make(chan pendingChunk, pipelineDepth)
 	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.
-	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, chunks)
+	expiring := expiringKeys{}
+	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, expiring, chunks)
 
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
-	d := dispatcher{counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount}
+	d := dispatcher{counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
 	for index := range d.lanes {
 		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
 		writer := newLane(options, &progressTime)
@@ -101,10 +103,10 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 }
 
 // readChunks starts the decoding of each chunk, and closes chunks after the last.
-// The first chunks end at repeatedEnds, as in the run that sent them before.
-func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, chunks chan<- *chunk) {
+// The first chunks end at repeatedEnds, as in the run that sent them before. It uses expiring only before the first.
+func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, expiring expiringKeys, chunks chan<- *chunk) {
 	reader := newChunkReader(input)
-	if err := reader.skipPrefix(start); err != nil {
+	if err := reader.skipPrefix(start, expiring); err != nil {
 		failed := &chunk{err: err, decoded: make(chan struct{})}
 		close(failed.decoded)
 		chunks <- failed
@@ -134,6 +136,7 @@ type dispatcher struct {
 	// versionCounter is the highest one that this run has written.
 	versionCounter  uint64
 	openExportCount int
+	expiring        expiringKeys
 }
 
 // dispatchChunks ends after the first chunk with an error.
@@ -169,12 +172,17 @@ func (d *dispatcher) dispatchChunks(ctx context.Context, chunks <-chan *chunk, p
 func (d *dispatcher) prepareChunk(ctx context.Context, next *chunk) error {
 	next.countOpenExports(d.openExportCount)
 	d.openExportCount = next.end.OpenExportCount
+	d.expiring.markRepeats(next)
 	// Some of the records may get new versions.
-	if next.counter.versionCounter > d.versionCounter && d.counterWriter.store != nil {
-		if err := d.counterWriter.raiseCounters(ctx, next.counter); err != nil {
+	counter := next.counter
+	if counter.versionCounter == 0 && next.recordCount > 0 {
+		counter.versionCounter, counter.lineNumber = request.MinVersionCounter, next.start.LineCount+1
+	}
+	if counter.versionCounter > d.versionCounter && d.counterWriter.store != nil {
+		if err := d.counterWriter.raiseCounters(ctx, counter); err != nil {
 			return err
 		}
-		d.versionCounter = next.counter.versionCounter
+		d.versionCounter = counter.versionCounter
 	}
 	if d.checkpoint == nil || next.isEmpty() {
 		return nil

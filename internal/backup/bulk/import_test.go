@@ -38,7 +38,9 @@ func (s *mapStore) Submit(_ context.Context, message *onelogv1.Request, done fun
 		return
 	}
 	s.mutex.Lock()
-	s.values[string(message.Operations[0].Key)] = string(message.Operations[0].Value)
+	if operation := message.Operations[0]; operation.Imported.GetVersionCounter() == 0 {
+		s.values[string(operation.Key)] = string(operation.Value)
+	}
 	s.mutex.Unlock()
 	done(&onelogv1.Response{Id: message.Id, Outcome: request.Applied})
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
@@ -87,10 +88,16 @@ func (l *lane) writeToAllShards(ctx context.Context, line numberedRecord) error 
 
 // raiseCounters adds the Unix time in microseconds to a version_counter line. A shard takes fewer
 // writes than one per microsecond, so a later import of one export, into any cluster, starts
-// above the versions that were assigned after an earlier one.
+// above the versions that were assigned after an earlier one. For MinVersionCounter the shards use their own time.
 func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error {
-	counter.versionCounter = min(counter.versionCounter+uint64(max(time.Now().UnixMicro(), 0)), request.MaxVersionCounter)
-	return l.writeToAllShards(ctx, counter)
+	if counter.versionCounter != request.MinVersionCounter {
+		counter.versionCounter = min(counter.versionCounter+uint64(max(time.Now().UnixMicro(), 0)), request.MaxVersionCounter)
+	}
+	err := l.writeToAllShards(ctx, counter)
+	if counter.versionCounter == request.MinVersionCounter && errors.Is(err, client.ErrPermissionDenied) {
+		return nil // Before format version 4, a node admits only administrators. Any other caller's first record is refused too.
+	}
+	return err
 }
 
 // writeRecords may modify records. A batch has the number of its first line, and

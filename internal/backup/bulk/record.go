@@ -37,16 +37,19 @@ type record struct {
 	versionCounter              uint64
 	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
 	exportDelta int
+	// mayRepeatKey is set if an earlier line may have given key an expiring record with this version or a higher one.
+	mayRepeatKey bool
 }
 
 // putRequest is a reusable request with one put.
 type putRequest struct {
 	message  *onelogv1.Request
 	imported *onelogv1.Imported
+	importID uint64
 }
 
 func newPutRequest(importID uint64) putRequest {
-	return putRequest{&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, &onelogv1.Imported{ImportId: importID}}
+	return putRequest{&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, &onelogv1.Imported{}, importID}
 }
 
 // setRecord returns the request that writes r. It is valid until the next call.
@@ -57,6 +60,9 @@ func (p putRequest) setRecord(r *record) *onelogv1.Request {
 	if r.version != 0 || r.versionCounter != 0 {
 		operation.Imported = p.imported
 		p.imported.Version, p.imported.IdempotencyKey, p.imported.VersionCounter = r.version, r.idempotencyKey, r.versionCounter
+		if p.imported.ImportId = p.importID; r.mayRepeatKey {
+			p.imported.ImportId = 0
+		}
 	}
 	return p.message
 }

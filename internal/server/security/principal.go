@@ -107,7 +107,8 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 	if message.Scan != nil {
 		return p.checkPrefix(roleRead, p.ReadPrefixes, message.Scan.Prefix)
 	}
-	if message.ImportPosition.GetEndsImport() && len(p.WritePrefixes) > 0 {
+	beginsImport := message.Operations[0].Imported.GetVersionCounter() == request.MinVersionCounter
+	if (beginsImport || message.ImportPosition.GetEndsImport()) && len(p.WritePrefixes) > 0 {
 		return nil // The key only selects a shard.
 	}
 	for _, operation := range message.Operations {

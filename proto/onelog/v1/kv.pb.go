@@ -592,17 +592,20 @@ func (x *Operation) GetExpectedVersions() []uint64 {
 // Imported makes a put restore a record that "onelog export" has read.
 type Imported struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 2^62. The record keeps this version unless the key may have had one that
-	// is at least as high. It then gets a new version, which the result names.
+	// 1 to 2^63. The record keeps this version unless the key may have had one that
+	// is at least as high, or it exceeds both 2^62 and the shard's counter. It then
+	// gets a new version, which the result names.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, the put restores the stored result of this idempotency key, unless
 	// one exists. Operation.key is its partition key, and expires_at_ms is required.
 	IdempotencyKey []byte `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Random, and equal for all records of one export. Without it, later records
-	// can lose their versions after one that expires.
+	// can lose their versions after one that expires. It must be 0 for a key that
+	// the import may already have written with an expiry.
 	ImportId uint64 `protobuf:"fixed64,3,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// Instead of version, up to 2^63: the put stores no record, and the shard of
-	// its key assigns only higher versions from then on.
+	// its key assigns only versions above it, and above the cluster time in
+	// microseconds, from then on. The value 1 needs only a write permission.
 	VersionCounter uint64 `protobuf:"varint,4,opt,name=version_counter,json=versionCounter,proto3" json:"version_counter,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1365,7 +1368,8 @@ type Response struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Outcome Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=onelog.v1.Outcome" json:"outcome,omitempty"`
 	// Applied: one result per operation, or per scanned record.
-	// Condition failed: one result, the state that the failed operation saw.
+	// Condition failed: one result, the state that the failed operation saw. If an
+	// earlier operation wrote that state, its version is 2^64-1, which no key ever has.
 	Results []*Result `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	// The operation whose condition failed or that caused the error.
 	FailedIndex uint32 `protobuf:"varint,4,opt,name=failed_index,json=failedIndex,proto3" json:"failed_index,omitempty"`
