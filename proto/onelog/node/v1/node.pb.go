@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -184,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Empty struct {
@@ -512,6 +512,8 @@ type Topology struct {
 	LostStoreIds []uint64 `protobuf:"fixed64,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// Indexed by shard ID. Empty until a store is replaced. Format version 3.
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
+	// The client addresses that the nodes of lost_store_ids had. They outlive the nodes' removal.
+	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,13 @@ func (x *Topology) GetLostStoreIds() []uint64 {
 func (x *Topology) GetValidReplicas() []*ValidReplicas {
 	if x != nil {
 		return x.ValidReplicas
+	}
+	return nil
+}
+
+func (x *Topology) GetLostAddresses() []string {
+	if x != nil {
+		return x.LostAddresses
 	}
 	return nil
 }
@@ -825,6 +834,8 @@ type Membership struct {
 	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplicaId uint64    `protobuf:"varint,3,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
+	// Absent unless recover created this membership or a predecessor of it.
+	Origin        *RecoveryOrigin `protobuf:"bytes,60,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +891,68 @@ func (x *Membership) GetNextReplicaId() uint64 {
 	return 0
 }
 
+func (x *Membership) GetOrigin() *RecoveryOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// RecoveryOrigin identifies the log of which recover installed a copy.
+type RecoveryOrigin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of a membership under which that log was written.
+	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	// The log's last index. A replica with the same last index has no entry of its own.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryOrigin) Reset() {
+	*x = RecoveryOrigin{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryOrigin) ProtoMessage() {}
+
+func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryOrigin.ProtoReflect.Descriptor instead.
+func (*RecoveryOrigin) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+func (x *RecoveryOrigin) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // AppliedState is stored atomically with a shard's records.
 type AppliedState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -913,7 +986,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +998,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1011,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1043,7 +1116,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1128,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1141,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1097,7 +1170,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1182,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1195,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -1152,7 +1225,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1237,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1250,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -1207,7 +1280,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1292,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1305,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1275,7 +1348,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1360,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1373,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -1365,7 +1438,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1450,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1463,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -1600,6 +1673,12 @@ type NodeStatus struct {
 	SlowReason string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The only recovery whose steps the store accepts. 0 after a start.
 	RecoveryId uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// The damaged store is intact, but a recovery has excluded it. It lists its replicas, and serves a local ReadShard.
+	IsFenced bool `protobuf:"varint,60,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
+	// With is_fenced and replicas: the nodes of the last topology with which the store served.
+	FormerNodes []*NodeDescriptor `protobuf:"bytes,61,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"`
+	// The table bytes of the store's largest shard.
+	LargestShardBytes uint64 `protobuf:"varint,62,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
 	// The disk counts as full while free_bytes is below reserve_bytes.
 	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
@@ -1611,7 +1690,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1702,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1715,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -1779,6 +1858,27 @@ func (x *NodeStatus) GetRecoveryId() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
+}
+
+func (x *NodeStatus) GetFormerNodes() []*NodeDescriptor {
+	if x != nil {
+		return x.FormerNodes
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLargestShardBytes() uint64 {
+	if x != nil {
+		return x.LargestShardBytes
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetFreeBytes() uint64 {
 	if x != nil {
 		return x.FreeBytes
@@ -1828,7 +1928,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1940,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1953,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -1928,7 +2028,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2040,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2053,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -1999,7 +2099,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2111,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2124,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -2072,7 +2172,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2184,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2197,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -2127,7 +2227,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2239,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2252,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -2185,7 +2285,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2297,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2310,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -2230,7 +2330,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2342,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2355,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -2282,7 +2382,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2394,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2407,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -2337,7 +2437,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2449,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2462,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -2390,7 +2490,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2502,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2515,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -2449,7 +2549,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2561,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2574,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -2505,7 +2605,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2617,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2630,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -2574,7 +2674,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2686,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2699,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -2668,7 +2768,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2780,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2793,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -2717,7 +2817,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2829,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2842,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -2793,7 +2893,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2905,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2918,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -2848,7 +2948,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2960,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2973,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -2913,7 +3013,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3025,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3038,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -2986,7 +3086,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3098,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3111,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3039,7 +3139,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3151,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3164,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -3124,7 +3224,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\x94\x04\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xbb\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3140,7 +3240,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x17reserved_format_version\x18\n" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
-	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\"\x87\x01\n" +
+	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
+	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
@@ -3155,12 +3256,16 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\x80\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xb8\x01\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
-	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\"\xa1\x04\n" +
+	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x126\n" +
+	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"U\n" +
+	"\x0eRecoveryOrigin\x12-\n" +
+	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa1\x04\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -3234,7 +3339,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"divergence\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
-	"lacksSpace\"\xd8\b\n" +
+	"lacksSpace\"\xe8\t\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -3261,7 +3366,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
 	"slowReason\x12\x1f\n" +
 	"\vrecovery_id\x18( \x01(\x04R\n" +
-	"recoveryId\x12\x1d\n" +
+	"recoveryId\x12\x1b\n" +
+	"\tis_fenced\x18< \x01(\bR\bisFenced\x12A\n" +
+	"\fformer_nodes\x18= \x03(\v2\x1e.onelog.node.v1.NodeDescriptorR\vformerNodes\x12.\n" +
+	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12>\n" +
@@ -3386,7 +3494,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\x9a\v\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf6\v\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -3399,7 +3507,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"EraseStore\x12!.onelog.node.v1.EraseStoreRequest\x1a\x15.onelog.node.v1.Empty\x12D\n" +
 	"\tTrustDisk\x12 .onelog.node.v1.TrustDiskRequest\x1a\x15.onelog.node.v1.Empty\x12L\n" +
-	"\rBeginRecovery\x12$.onelog.node.v1.BeginRecoveryRequest\x1a\x15.onelog.node.v1.Empty\x12X\n" +
+	"\rBeginRecovery\x12$.onelog.node.v1.BeginRecoveryRequest\x1a\x15.onelog.node.v1.Empty\x12Z\n" +
+	"\x15CheckRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12X\n" +
 	"\x13SetRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12U\n" +
 	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
 	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12K\n" +
@@ -3422,7 +3531,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -3436,115 +3545,120 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*Restore)(nil),                     // 9: onelog.node.v1.Restore
 	(*Member)(nil),                      // 10: onelog.node.v1.Member
 	(*Membership)(nil),                  // 11: onelog.node.v1.Membership
-	(*AppliedState)(nil),                // 12: onelog.node.v1.AppliedState
-	(*TermStart)(nil),                   // 13: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 14: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 15: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 16: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 17: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 18: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 19: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 20: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 21: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 22: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 23: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 24: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 25: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 26: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 27: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 28: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 29: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 30: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 31: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 32: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 33: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 34: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 35: onelog.node.v1.Repair
-	(*EntryBatch)(nil),                  // 36: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 37: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 38: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 39: onelog.node.v1.Checksum
-	nil,                                 // 40: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 41: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 42: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RecoveryOrigin)(nil),              // 12: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 13: onelog.node.v1.AppliedState
+	(*TermStart)(nil),                   // 14: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 15: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 16: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 17: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 18: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 19: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 20: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 21: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 22: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 23: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 24: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 25: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 26: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 27: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 28: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 29: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 30: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 31: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 32: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 33: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 34: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 35: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 36: onelog.node.v1.Repair
+	(*EntryBatch)(nil),                  // 37: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 38: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 39: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 40: onelog.node.v1.Checksum
+	nil,                                 // 41: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 42: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 43: onelog.node.v1.RecoveryCondition.ReplicasEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	40, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	41, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	4,  // 2: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	6,  // 3: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	9,  // 4: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	8,  // 5: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	10, // 6: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	11, // 7: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	15, // 8: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	14, // 9: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	14, // 10: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	13, // 11: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	11, // 12: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 13: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 14: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	18, // 15: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	41, // 16: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	20, // 17: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	5,  // 18: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	7,  // 19: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 20: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	11, // 21: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	42, // 22: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	28, // 23: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	7,  // 24: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	28, // 25: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 26: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	28, // 27: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	35, // 28: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	32, // 29: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	12, // 30: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	5,  // 31: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	29, // 32: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	17, // 33: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	21, // 34: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	21, // 35: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	7,  // 36: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 37: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	22, // 38: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	23, // 39: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	24, // 40: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	25, // 41: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	26, // 42: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	27, // 43: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	30, // 44: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	37, // 45: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	34, // 46: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	34, // 47: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	31, // 48: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	31, // 49: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	38, // 50: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 51: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	19, // 52: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 53: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 54: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 55: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	7,  // 56: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	11, // 57: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 58: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 59: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 60: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 61: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 62: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 63: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	33, // 64: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	37, // 65: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	36, // 66: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	37, // 67: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	39, // 68: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	39, // 69: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 70: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	52, // [52:71] is the sub-list for method output_type
-	33, // [33:52] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 7: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	11, // 8: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	16, // 9: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	15, // 10: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	15, // 11: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	14, // 12: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	11, // 13: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 14: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 15: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	19, // 16: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	42, // 17: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	21, // 18: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	4,  // 19: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
+	5,  // 20: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	7,  // 21: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 22: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	11, // 23: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	43, // 24: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	29, // 25: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	7,  // 26: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	29, // 27: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 28: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	29, // 29: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	36, // 30: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	33, // 31: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	13, // 32: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	5,  // 33: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	30, // 34: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	18, // 35: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	22, // 36: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	22, // 37: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	7,  // 38: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 39: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	23, // 40: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	24, // 41: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	25, // 42: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	26, // 43: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	27, // 44: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	28, // 45: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	31, // 46: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	31, // 47: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	38, // 48: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	35, // 49: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	35, // 50: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	32, // 51: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	32, // 52: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	39, // 53: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 54: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	20, // 55: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 56: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 57: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 58: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	7,  // 59: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	11, // 60: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 61: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 62: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 63: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 64: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 65: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 66: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 67: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	34, // 68: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	38, // 69: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	37, // 70: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	38, // 71: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	40, // 72: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	40, // 73: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 74: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	55, // [55:75] is the sub-list for method output_type
+	35, // [35:55] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -3558,7 +3672,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

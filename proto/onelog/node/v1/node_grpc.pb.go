@@ -19,25 +19,26 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Node_GetStatus_FullMethodName           = "/onelog.node.v1.Node/GetStatus"
-	Node_PrepareJoin_FullMethodName         = "/onelog.node.v1.Node/PrepareJoin"
-	Node_Join_FullMethodName                = "/onelog.node.v1.Node/Join"
-	Node_SetTopology_FullMethodName         = "/onelog.node.v1.Node/SetTopology"
-	Node_GetTopology_FullMethodName         = "/onelog.node.v1.Node/GetTopology"
-	Node_ChangeMembership_FullMethodName    = "/onelog.node.v1.Node/ChangeMembership"
-	Node_TransferLeadership_FullMethodName  = "/onelog.node.v1.Node/TransferLeadership"
-	Node_EraseReplica_FullMethodName        = "/onelog.node.v1.Node/EraseReplica"
-	Node_EraseStore_FullMethodName          = "/onelog.node.v1.Node/EraseStore"
-	Node_TrustDisk_FullMethodName           = "/onelog.node.v1.Node/TrustDisk"
-	Node_BeginRecovery_FullMethodName       = "/onelog.node.v1.Node/BeginRecovery"
-	Node_SetRecoveryTopology_FullMethodName = "/onelog.node.v1.Node/SetRecoveryTopology"
-	Node_InstallSnapshot_FullMethodName     = "/onelog.node.v1.Node/InstallSnapshot"
-	Node_ReadReplica_FullMethodName         = "/onelog.node.v1.Node/ReadReplica"
-	Node_ReadLogTail_FullMethodName         = "/onelog.node.v1.Node/ReadLogTail"
-	Node_ReadShard_FullMethodName           = "/onelog.node.v1.Node/ReadShard"
-	Node_StartChecksum_FullMethodName       = "/onelog.node.v1.Node/StartChecksum"
-	Node_GetChecksum_FullMethodName         = "/onelog.node.v1.Node/GetChecksum"
-	Node_AcceptWallClock_FullMethodName     = "/onelog.node.v1.Node/AcceptWallClock"
+	Node_GetStatus_FullMethodName             = "/onelog.node.v1.Node/GetStatus"
+	Node_PrepareJoin_FullMethodName           = "/onelog.node.v1.Node/PrepareJoin"
+	Node_Join_FullMethodName                  = "/onelog.node.v1.Node/Join"
+	Node_SetTopology_FullMethodName           = "/onelog.node.v1.Node/SetTopology"
+	Node_GetTopology_FullMethodName           = "/onelog.node.v1.Node/GetTopology"
+	Node_ChangeMembership_FullMethodName      = "/onelog.node.v1.Node/ChangeMembership"
+	Node_TransferLeadership_FullMethodName    = "/onelog.node.v1.Node/TransferLeadership"
+	Node_EraseReplica_FullMethodName          = "/onelog.node.v1.Node/EraseReplica"
+	Node_EraseStore_FullMethodName            = "/onelog.node.v1.Node/EraseStore"
+	Node_TrustDisk_FullMethodName             = "/onelog.node.v1.Node/TrustDisk"
+	Node_BeginRecovery_FullMethodName         = "/onelog.node.v1.Node/BeginRecovery"
+	Node_CheckRecoveryTopology_FullMethodName = "/onelog.node.v1.Node/CheckRecoveryTopology"
+	Node_SetRecoveryTopology_FullMethodName   = "/onelog.node.v1.Node/SetRecoveryTopology"
+	Node_InstallSnapshot_FullMethodName       = "/onelog.node.v1.Node/InstallSnapshot"
+	Node_ReadReplica_FullMethodName           = "/onelog.node.v1.Node/ReadReplica"
+	Node_ReadLogTail_FullMethodName           = "/onelog.node.v1.Node/ReadLogTail"
+	Node_ReadShard_FullMethodName             = "/onelog.node.v1.Node/ReadShard"
+	Node_StartChecksum_FullMethodName         = "/onelog.node.v1.Node/StartChecksum"
+	Node_GetChecksum_FullMethodName           = "/onelog.node.v1.Node/GetChecksum"
+	Node_AcceptWallClock_FullMethodName       = "/onelog.node.v1.Node/AcceptWallClock"
 )
 
 // NodeClient is the client API for Node service.
@@ -72,6 +73,8 @@ type NodeClient interface {
 	// BeginRecovery raises the store's recovery_id, once the steps of the previous
 	// recovery have ended. It answers ABORTED if the store has a higher one.
 	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*Empty, error)
+	// CheckRecoveryTopology answers as SetRecoveryTopology would, and changes nothing.
+	CheckRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// SetRecoveryTopology is SetTopology under a condition. It also answers
 	// ABORTED if a store that the topology would fence has returned.
 	SetRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -207,6 +210,16 @@ func (c *nodeClient) BeginRecovery(ctx context.Context, in *BeginRecoveryRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Node_BeginRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeClient) CheckRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_CheckRecoveryTopology_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -355,6 +368,8 @@ type NodeServer interface {
 	// BeginRecovery raises the store's recovery_id, once the steps of the previous
 	// recovery have ended. It answers ABORTED if the store has a higher one.
 	BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error)
+	// CheckRecoveryTopology answers as SetRecoveryTopology would, and changes nothing.
+	CheckRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error)
 	// SetRecoveryTopology is SetTopology under a condition. It also answers
 	// ABORTED if a store that the topology would fence has returned.
 	SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error)
@@ -418,6 +433,9 @@ func (UnimplementedNodeServer) TrustDisk(context.Context, *TrustDiskRequest) (*E
 }
 func (UnimplementedNodeServer) BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginRecovery not implemented")
+}
+func (UnimplementedNodeServer) CheckRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckRecoveryTopology not implemented")
 }
 func (UnimplementedNodeServer) SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRecoveryTopology not implemented")
@@ -662,6 +680,24 @@ func _Node_BeginRecovery_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_CheckRecoveryTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetRecoveryTopologyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).CheckRecoveryTopology(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_CheckRecoveryTopology_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).CheckRecoveryTopology(ctx, req.(*SetRecoveryTopologyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_SetRecoveryTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetRecoveryTopologyRequest)
 	if err := dec(in); err != nil {
@@ -824,6 +860,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BeginRecovery",
 			Handler:    _Node_BeginRecovery_Handler,
+		},
+		{
+			MethodName: "CheckRecoveryTopology",
+			Handler:    _Node_CheckRecoveryTopology_Handler,
 		},
 		{
 			MethodName: "SetRecoveryTopology",
