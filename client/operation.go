@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -37,7 +38,8 @@ func Increment(key string, delta int64, options ...Option) Operation {
 	return Operation{kind: request.Increment, key: key, delta: delta, options: options}
 }
 
-// Option modifies an operation or a request. One that does not fit causes ErrInvalid.
+// Option modifies an operation or a request. One that does not fit causes ErrInvalid,
+// as does a second idempotency key, retention, bound or TTL with another value.
 type Option struct {
 	// Exactly one function is set.
 	modifyOperation func(*onelogv1.Operation) *onelogv1.Error
@@ -70,25 +72,43 @@ func newCondition(condition onelogv1.Condition, version uint64, value []byte) Op
 
 // WithTTL makes the record of a put expire. ttl must be positive.
 func WithTTL(ttl time.Duration) Option {
-	return Option{modifyOperation: func(operation *onelogv1.Operation) (failure *onelogv1.Error) {
-		operation.TtlMs, failure = request.ConvertDuration("ttl", ttl)
-		return failure
+	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
+		return setDuration("ttl", &operation.TtlMs, ttl)
 	}}
+}
+
+func setDuration(name string, fieldMs *uint64, duration time.Duration) *onelogv1.Error {
+	durationMs, failure := request.ConvertDuration(name, duration)
+	if failure == nil && *fieldMs != 0 && *fieldMs != durationMs {
+		return newConflictError(name, *fieldMs, durationMs)
+	}
+	*fieldMs = durationMs
+	return failure
+}
+
+func setBound(name string, field **int64, bound *int64) *onelogv1.Error {
+	if *field != nil && **field != *bound {
+		return newConflictError(name, **field, *bound)
+	}
+	*field = bound
+	return nil
+}
+
+func newConflictError[Value uint64 | int64 | string](name string, first, second Value) *onelogv1.Error {
+	return request.NewInvalidError("%s is given twice, as %v and as %v", name, first, second)
 }
 
 // WithMin fails an increment whose result would be below minimum.
 func WithMin(minimum int64) Option {
 	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
-		operation.Min = &minimum
-		return nil
+		return setBound("min", &operation.Min, &minimum)
 	}}
 }
 
 // WithMax fails an increment whose result would be above maximum.
 func WithMax(maximum int64) Option {
 	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
-		operation.Max = &maximum
-		return nil
+		return setBound("max", &operation.Max, &maximum)
 	}}
 }
 
@@ -96,6 +116,9 @@ func WithMax(maximum int64) Option {
 // A repeat, from any client, returns the first result and changes nothing.
 func WithIdempotencyKey(key string) Option {
 	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
+		if earlier := message.Idempotency.GetKey(); earlier != nil && string(earlier) != key {
+			return newConflictError("the idempotency key", strconv.Quote(string(earlier)), strconv.Quote(key))
+		}
 		message.Idempotency = &onelogv1.Idempotency{Key: []byte(key), RetentionMs: message.Idempotency.GetRetentionMs()}
 		return nil
 	}}
@@ -103,10 +126,11 @@ func WithIdempotencyKey(key string) Option {
 
 // WithRetention sets how long the idempotency key is kept.
 func WithRetention(retention time.Duration) Option {
-	return Option{modifyRequest: func(message *onelogv1.Request) (failure *onelogv1.Error) {
-		message.Idempotency = &onelogv1.Idempotency{Key: message.Idempotency.GetKey()}
-		message.Idempotency.RetentionMs, failure = request.ConvertDuration("retention", retention)
-		return failure
+	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
+		if message.Idempotency == nil {
+			message.Idempotency = &onelogv1.Idempotency{}
+		}
+		return setDuration("retention", &message.Idempotency.RetentionMs, retention)
 	}}
 }
 

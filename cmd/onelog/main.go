@@ -30,6 +30,7 @@ func main() {
 	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
+	requireDecimalFlags(rootCommand)
 	rootCommand.SetArgs(protectNegativeNumbers(rootCommand, os.Args[1:]))
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		rootCommand.PrintErrln("onelog:", err)

@@ -4,11 +4,11 @@ package jsonapi
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -28,9 +28,12 @@ const uncountedDocumentSize = 64 << 10
 func DecodeTransaction(document []byte) ([]*onelogv1.Operation, *onelogv1.Error) {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
 	if len(document) > uncountedDocumentSize {
-		var outline struct{ Operations []struct{} }
+		var outline struct {
+			Operations []struct{} `json:"operations"`
+		}
+		// Unlike encoding/json, this library refuses a repeated name and ignores other cases, so no second list hides the first.
 		if err := json.Unmarshal(document, &outline); err != nil {
-			return nil, request.NewInvalidError("invalid JSON: %v", err)
+			return nil, request.NewInvalidError("invalid JSON: %.200v", err)
 		}
 		if count := len(outline.Operations); count > request.MaxOperationCount {
 			return nil, request.NewTooLargeError("operation count", count, request.MaxOperationCount)

@@ -9,13 +9,10 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// refuseNull refuses a valid document that contains null. protojson takes a null
-// field for an absent one, which would drop a bound, a condition or a TTL, and
-// JavaScript encodes NaN and Infinity as null.
+// refuseNull refuses a document that protojson accepts, but that contains null or is
+// no JSON, such as one with the number "1e". protojson takes a null field for an absent one,
+// which would drop a bound, a condition or a TTL, and JavaScript encodes NaN and Infinity as null.
 func refuseNull(document []byte) *onelogv1.Error {
-	if !bytes.Contains(document, []byte("null")) {
-		return nil
-	}
 	// The decoder reads a bytes.Buffer without a copy.
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(document), jsontext.AllowDuplicateNames(true))
 	for {
