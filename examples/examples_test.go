@@ -142,3 +142,27 @@ func TestTransfer_MovesMoneyOnceWhenTheCallerCrashesAfterAnyStep(t *testing.T) {
 	b.requireCounter(60, "{acct:alice}/balance")
 	b.requireCounter(40, "{acct:bob}/balance")
 }
+
+func TestTransfer_RefusesNamesThatItCannotRecordBeforeTheDebit(t *testing.T) {
+	b, transfer := startBank(t), buildExample(t, "transfer")
+	b.requireError("not UTF-8", transfer, "send alice m\xfcller t1 25")
+	b.requireError("not UTF-8", transfer, "send alice bob m\xe4rz 25")
+	b.requireError("partition key", transfer, "send alice alice}/pending/x t1 25")
+	b.requireError("the limit is 1024", transfer, "send alice bob "+strings.Repeat("x", 1000)+" 25")
+	b.requireCounter(100, "{acct:alice}/balance")
+}
+
+func TestTransfer_RefundsAnImpossibleCreditOnceAndRecoversLaterTransfers(t *testing.T) {
+	b, transfer := startBank(t), buildExample(t, "transfer")
+	b.RequireSuccess("put", "{acct:carol}/balance", "10.50")
+	b.RequireSuccess("put", "{acct:alice}/pending/t0", "damaged")
+	b.requireError("crashed", transfer, "-crash-after 1 send alice carol t1 5")
+	b.requireError("crashed", transfer, "-crash-after 1 send alice bob t2 25")
+	b.requireError("recovered transfers: 2", transfer, "recover alice")
+	b.requireError("which was returned", transfer, "send alice carol t3 5")
+	b.RequireSuccess("put", "{acct:carol}/balance", "10")
+	b.requireError("which was returned", transfer, "send alice carol t1 5")
+	b.requireCounter(75, "{acct:alice}/balance")
+	b.requireCounter(25, "{acct:bob}/balance")
+	b.requireCounter(10, "{acct:carol}/balance")
+}

@@ -5,20 +5,30 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/dorellpay/onelog/client"
+)
+
+const (
+	maxKeySize = 1024
+	// refusedReceipt is the receipt of a transfer that will never be credited. That of a credit is empty.
+	refusedReceipt = "refused"
 )
 
 var (
 	errInsufficientFunds = errors.New("declined: insufficient funds")
 	errReusedID          = errors.New("the transfer ID was used with another destination or amount")
+	errRefunded          = errors.New("declined: the destination's balance cannot take the amount, which was returned")
 )
 
 // transfer moves money between accounts that may be in different shards. No
 // transaction spans shards, so it takes three steps:
 //
 //  1. debitSource takes the money, and records the transfer as pending.
-//  2. creditDestination adds the money, and records a receipt.
+//  2. creditDestination adds the money, and records a receipt. If the balance
+//     cannot take it, the receipt records that, and the money is returned.
 //  3. clearPending removes the pending record.
 //
 // Each step is atomic and can be repeated. After a crash, either the caller
@@ -38,6 +48,26 @@ var steps = []step{debitSource, creditDestination, clearPending}
 
 func getKey(account, name string) string { return "{acct:" + account + "}/" + name }
 
+func (t transfer) getReceiptKey() string {
+	return getKey(t.Destination, fmt.Sprintf("received/%q/%s", t.Source, t.ID))
+}
+
+// validateNames refuses a transfer that the later steps would misread, or could not record.
+func (t transfer) validateNames() error {
+	for _, name := range []string{t.Source, t.Destination, t.ID} {
+		if !utf8.ValidString(name) {
+			return fmt.Errorf("name %q is not UTF-8, so JSON cannot store it", name)
+		}
+	}
+	if strings.Contains(t.Source+t.Destination, "}") {
+		return fmt.Errorf("account %q or %q contains }, which would end its partition key", t.Source, t.Destination)
+	}
+	if size := len(t.getReceiptKey()); size > maxKeySize {
+		return fmt.Errorf("the names need a key of %d bytes, the limit is %d", size, maxKeySize)
+	}
+	return nil
+}
+
 func runSteps(ctx context.Context, store *client.Client, t transfer, selected []step) error {
 	for _, runStep := range selected {
 		if err := runStep(ctx, store, t); err != nil {
@@ -48,6 +78,9 @@ func runSteps(ctx context.Context, store *client.Client, t transfer, selected []
 }
 
 func debitSource(ctx context.Context, store *client.Client, t transfer) error {
+	if err := t.validateNames(); err != nil {
+		return err
+	}
 	encoded, err := json.Marshal(t)
 	if err != nil {
 		return err
@@ -71,13 +104,36 @@ func debitSource(ctx context.Context, store *client.Client, t transfer) error {
 	}
 }
 
+// creditDestination lets the first receipt decide, so no transfer is both credited and refunded.
 func creditDestination(ctx context.Context, store *client.Client, t transfer) error {
 	_, err := store.Transact(ctx, []client.Operation{
-		client.Put(getKey(t.Destination, fmt.Sprintf("received/%q/%s", t.Source, t.ID)), nil, client.IfAbsent()),
+		client.Put(t.getReceiptKey(), nil, client.IfVersion(0)),
 		client.Increment(getKey(t.Destination, "balance"), t.Amount),
 	})
-	if errors.Is(err, client.ErrConditionFailed) {
+	if errors.Is(err, client.ErrNotInteger) || errors.Is(err, client.ErrOverflow) {
+		if _, err = store.Put(ctx, t.getReceiptKey(), []byte(refusedReceipt), client.IfVersion(0)); err == nil {
+			return refundSource(ctx, store, t)
+		}
+	}
+	failure, hasReceipt := errors.AsType[*client.ConditionError](err)
+	switch {
+	case !hasReceipt:
+		return err
+	case string(failure.Current.Value) == refusedReceipt:
+		return refundSource(ctx, store, t)
+	default:
 		return nil // An earlier attempt made the credit.
+	}
+}
+
+// refundSource returns errRefunded once the money is back.
+func refundSource(ctx context.Context, store *client.Client, t transfer) error {
+	_, err := store.Transact(ctx, []client.Operation{
+		client.Delete(getKey(t.Source, "pending/"+t.ID), client.IfPresent()),
+		client.Increment(getKey(t.Source, "balance"), t.Amount),
+	})
+	if err == nil || errors.Is(err, client.ErrConditionFailed) {
+		return errRefunded
 	}
 	return err
 }
@@ -86,21 +142,22 @@ func clearPending(ctx context.Context, store *client.Client, t transfer) error {
 	return store.Delete(ctx, getKey(t.Source, "pending/"+t.ID))
 }
 
-// recoverTransfers finishes the pending transfers of one account. It is safe
-// beside callers that are still running, and beside itself.
-func recoverTransfers(ctx context.Context, store *client.Client, account string) (recoveredCount int, err error) {
+// recoverTransfers finishes the pending transfers of one account, and continues after
+// one that fails. It is safe beside callers that are still running, and beside itself.
+func recoverTransfers(ctx context.Context, store *client.Client, account string) (recoveredCount int, failures error) {
 	for record, err := range store.Scan(ctx, getKey(account, "pending/")) {
 		if err != nil {
-			return recoveredCount, err
+			return recoveredCount, errors.Join(failures, err)
 		}
 		var pending transfer
-		if err := json.Unmarshal(record.Value, &pending); err != nil {
-			return recoveredCount, fmt.Errorf("decode %q: %w", record.Key, err)
+		if err = json.Unmarshal(record.Value, &pending); err == nil {
+			err = runSteps(ctx, store, pending, steps[1:])
 		}
-		if err := runSteps(ctx, store, pending, steps[1:]); err != nil {
-			return recoveredCount, err
+		if err == nil || errors.Is(err, errRefunded) {
+			recoveredCount++
+		} else if failures = errors.Join(failures, fmt.Errorf("%q: %w", record.Key, err)); ctx.Err() != nil {
+			break
 		}
-		recoveredCount++
 	}
-	return recoveredCount, nil
+	return recoveredCount, failures
 }
