@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -11,6 +12,9 @@ const (
 	// MaxDeviationMs is the difference up to which two clocks agree. It exceeds
 	// what network delay takes from a sample of a peer's clock.
 	MaxDeviationMs = 10_000
+
+	// MaxSampleDelayMs bounds the age of a reading of another node's clock when it is first used.
+	MaxSampleDelayMs = 2_000
 
 	// slewUpdateCount is the number of updates per millisecond of slew.
 	slewUpdateCount = 10
@@ -37,20 +41,21 @@ type Samples struct {
 //
 // A steady clock advances with monotonic time. It slews toward its node's wall
 // clock while the two agree, and ignores it otherwise. It starts from the peers'
-// steady clocks, and from the wall clocks only if no peer has one.
+// steady clocks, else from the times that other nodes have reported, and only then from the wall clocks.
 // All values are offsets from the node's monotonic time, in milliseconds.
 type Cluster struct {
 	steadyOffset, medianOffset atomic.Int64
 	mayStartFromWallClocks     atomic.Bool
 
-	// mutex guards the counts, and the stores to the offsets.
+	// mutex guards the fields below, and the stores to the offsets.
 	mutex                      sync.Mutex
 	updateCount, outvotedCount int
+	reportedOffsets            map[uint32]int64
 }
 
 // NewCluster returns a Cluster that has no time yet.
 func NewCluster() *Cluster {
-	c := &Cluster{}
+	c := &Cluster{reportedOffsets: map[uint32]int64{}}
 	c.steadyOffset.Store(unknownOffset)
 	c.medianOffset.Store(unknownOffset)
 	return c
@@ -70,8 +75,16 @@ func (c *Cluster) GetSteadyOffset() (offset int64, isStarted bool) {
 }
 
 // AllowWallClocks lets the steady clock start from the wall clocks. The caller
-// has heard from a majority of a shard, so a wrong minority cannot decide alone.
+// has asked every node for its time, and has heard from a majority of a shard, so a
+// wrong minority cannot decide alone.
 func (c *Cluster) AllowWallClocks() { c.mayStartFromWallClocks.Store(true) }
+
+// RecordReportedTime notes the cluster time of a node, which need not be a peer.
+func (c *Cluster) RecordReportedTime(nodeID uint32, offset int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reportedOffsets[nodeID] = offset
+}
 
 // AcceptWallClock steps the steady clock to wallOffset. The step lasts only if a
 // majority of the peers makes it too.
@@ -114,10 +127,14 @@ func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {
 		return 0, false
 	case len(samples.PeerSteady) > 0:
 		return samples.selectSteadyMedian(samples.PeerSteady)
-	case c.mayStartFromWallClocks.Load():
-		return selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
-	default:
+	case !c.mayStartFromWallClocks.Load():
 		return 0, false
+	case len(c.reportedOffsets) > 0:
+		// No later report would decide a disagreement, so the median needs no majority.
+		offset, _ = selectMedian(slices.Collect(maps.Values(c.reportedOffsets)), 0)
+		return offset, true
+	default:
+		return selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
 	}
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -57,16 +58,15 @@ func (c *Client) stepClusterTime(ctx context.Context) error {
 }
 
 func checkWallClocks(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
-	first := survey.Statuses[nodes[0].Id]
-	for _, node := range nodes {
-		status := survey.Statuses[node.Id]
-		if status.WallClockMs == 0 {
-			return fmt.Errorf("node %d reports no wall clock; upgrade it first", node.Id)
-		}
-		if !clock.IsAgreement(status.WallClockMs, first.WallClockMs) {
-			return fmt.Errorf("the wall clock of node %d is %s, but that of node %d is %s; correct the wrong one first",
-				nodes[0].Id, formatTime(first.WallClockMs), node.Id, formatTime(status.WallClockMs))
-		}
+	getWallClock := func(node *nodev1.NodeDescriptor) int64 { return survey.Statuses[node.Id].WallClockMs }
+	if index := slices.IndexFunc(nodes, func(node *nodev1.NodeDescriptor) bool { return getWallClock(node) == 0 }); index >= 0 {
+		return fmt.Errorf("node %d reports no wall clock; upgrade it first", nodes[index].Id)
+	}
+	compareWallClocks := func(a, b *nodev1.NodeDescriptor) int { return cmp.Compare(getWallClock(a), getWallClock(b)) }
+	earliest, latest := slices.MinFunc(nodes, compareWallClocks), slices.MaxFunc(nodes, compareWallClocks)
+	if !clock.IsAgreement(getWallClock(earliest), getWallClock(latest)) {
+		return fmt.Errorf("the wall clock of node %d is %s, but that of node %d is %s; correct the wrong one first",
+			earliest.Id, formatTime(getWallClock(earliest)), latest.Id, formatTime(getWallClock(latest)))
 	}
 	return nil
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -13,7 +15,22 @@ const timeSourceCount = 4
 
 // requireTimeSources connects to nodes that share no shard with this one, so that
 // a copyset that restarts as a whole takes its time from the running cluster.
+// A node without other peers stays connected, or it would miss a step of cluster time
+// and give the previous time to the next nodes that start.
 func (s *store) requireTimeSources() {
+	for _, nodeID := range s.selectTimeSources(true) {
+		s.transport.GetPeer(nodeID).Require()
+	}
+	s.startJob(func() {
+		for clock.Sleep(s.ctx, transport.RequirementDuration/2) == nil {
+			for _, nodeID := range s.selectTimeSources(false) {
+				s.transport.GetPeer(nodeID).Require()
+			}
+		}
+	})
+}
+
+func (s *store) selectTimeSources(isStarting bool) (nodeIDs []uint32) {
 	topology, ownID := s.node.LoadTopology(), s.identity.NodeId
 	sharesShard := map[uint32]bool{ownID: true}
 	for _, placement := range topology.Shards {
@@ -23,10 +40,23 @@ func (s *store) requireTimeSources() {
 			}
 		}
 	}
+	if !isStarting && len(sharesShard) > 1 {
+		return nil
+	}
 	others := slices.DeleteFunc(slices.Clone(topology.Nodes), func(other *nodev1.NodeDescriptor) bool { return sharesShard[other.Id] })
 	count := min(timeSourceCount, len(others))
 	for index := range count {
-		s.transport.GetPeer(others[(int(ownID)+index*len(others)/count)%len(others)].Id).Require()
+		nodeIDs = append(nodeIDs, others[(int(ownID)+index*len(others)/count)%len(others)].Id)
+	}
+	return nodeIDs
+}
+
+// recordReportedTime takes the cluster time from a status that was requested at the monotonic requestTime.
+// Every node is asked before a replica serves, so one running node keeps the time of a cluster of any size.
+func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, requestTime int64) {
+	// Only a pause makes a status so late, and every node is asked again after one.
+	if now := s.transport.GetElapsedMilli(); status.ClusterTimeMs != 0 && now-requestTime <= clock.MaxSampleDelayMs {
+		s.transport.GetClusterClock().RecordReportedTime(nodeID, int64(status.ClusterTimeMs)-now)
 	}
 }
 

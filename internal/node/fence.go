@@ -102,13 +102,16 @@ func (s *store) adoptNewerTopology(nodeID uint32) error {
 	ctx, cancel := context.WithTimeout(s.ctx, transport.ResponseTimeout)
 	defer cancel()
 	peer := nodev1.NewNodeClient(connection)
+	requestTime := s.transport.GetElapsedMilli()
 	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true, CallerStoreId: s.identity.StoreId})
 	switch {
 	case err != nil:
 		return err
 	case status.ClusterId != s.identity.ClusterId || status.TopologyVersion == 0:
 		return fmt.Errorf("node %d has no topology of cluster %016x", nodeID, s.identity.ClusterId)
-	case status.TopologyVersion <= s.node.LoadTopology().Version:
+	}
+	s.recordReportedTime(nodeID, status, requestTime)
+	if status.TopologyVersion <= s.node.LoadTopology().Version {
 		return nil
 	}
 	topology, err := peer.GetTopology(ctx, &nodev1.Empty{})
