@@ -124,11 +124,17 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) executeHTTP(ctx context.Context, r *http.Request, route *route, query url.Values, body []byte) (*onelogv1.Request, *onelogv1.Response) {
-	message, failure := route.decodeRequest(r, query, body, format.GetVersion(s.config.Node.LoadTopology()) >= 2)
+	// The request executes in the view that it was decoded for. Without a view it is refused, and
+	// the current format keeps that refusal from being a final one of format version 1.
+	view, versions := s.loadView(), currentFormat
+	if view != nil {
+		versions = formatVersions{active: format.GetVersion(view.topology), reserved: format.GetReservedVersion(view.topology)}
+	}
+	message, failure := route.decodeRequest(r, query, body, versions)
 	if failure != nil {
 		return nil, request.NewRefusal(0, failure)
 	}
-	return message, s.executeRequest(ctx, security.GetPrincipal(r.TLS), message)
+	return message, s.executeRequest(ctx, view, security.GetPrincipal(r.TLS), message)
 }
 
 // refuseBody replies at once, and then discards the body for a while. Many clients

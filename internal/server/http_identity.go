@@ -23,7 +23,7 @@ var (
 func (i httpInput) parseIdentity() (identity *onelogv1.Idempotency, failure *onelogv1.Error) {
 	retention := i.header["Idempotency-Retention"]
 	if i.header[idempotencyKeyHeader] != nil || retention != nil {
-		identity = parseIdempotencyKey(i.header.Get(idempotencyKeyHeader), i.hasFormatVersion2)
+		identity = parseIdempotencyKey(i.header.Get(idempotencyKeyHeader), i.versions.active >= 2)
 		// Such a key would be the alternate form of another one, and share its record.
 		if quotedString.Match(identity.Key) && quotedString.Match(identity.AlternateKey) {
 			return nil, request.NewInvalidError("%s %.100q is quoted twice", idempotencyKeyHeader, identity.Key)

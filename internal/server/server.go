@@ -172,9 +172,8 @@ func newNotJoinedError() *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonNotJoined, "node has not joined a cluster, or no peer has confirmed its address since it started; see \"onelog init\", \"onelog node add\" and \"onelog status\"")
 }
 
-// executeRequest serves one unary or HTTP request, whose lease is in ctx.
-func (s *Server) executeRequest(ctx context.Context, principal *security.Principal, message *onelogv1.Request) *onelogv1.Response {
-	view := s.loadView()
+// executeRequest serves one unary or HTTP request, whose lease is in ctx. view may be nil.
+func (s *Server) executeRequest(ctx context.Context, view *clusterView, principal *security.Principal, message *onelogv1.Request) *onelogv1.Response {
 	shard, failure := (&caller{Principal: principal}).admitRequest(view, message)
 	if failure != nil {
 		return request.NewRefusal(0, failure)

@@ -99,7 +99,7 @@ func (k kvService) executeRequest(ctx context.Context, message *onelogv1.Request
 		return nil, err
 	}
 	startTime := time.Now()
-	response := k.server.executeRequest(ctx, getPrincipal(ctx), message)
+	response := k.server.executeRequest(ctx, k.server.loadView(), getPrincipal(ctx), message)
 	k.server.metrics.unary.observeResponse(response, startTime)
 	if response.Error != nil {
 		return nil, newCallError(ctx, response, request.IsRead(message))
