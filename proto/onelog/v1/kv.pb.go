@@ -1379,8 +1379,11 @@ type Response struct {
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// Scan only: set if the page ends at a deleted or expired record, to its key.
 	NextStartAfter []byte `protobuf:"bytes,7,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The response comes from an idempotency record whose retention had ended when the call started.
+	// An earlier attempt of the call that is still unanswered can execute once that record has expired.
+	IsPastRetention bool `protobuf:"varint,8,opt,name=is_past_retention,json=isPastRetention,proto3" json:"is_past_retention,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1460,6 +1463,13 @@ func (x *Response) GetNextStartAfter() []byte {
 		return x.NextStartAfter
 	}
 	return nil
+}
+
+func (x *Response) GetIsPastRetention() bool {
+	if x != nil {
+		return x.IsPastRetention
+	}
+	return false
 }
 
 type RequestBatch struct {
@@ -2426,7 +2436,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xfe\x01\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"\xaa\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -2434,7 +2444,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\ffailed_index\x18\x04 \x01(\rR\vfailedIndex\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.onelog.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12(\n" +
-	"\x10next_start_after\x18\a \x01(\fR\x0enextStartAfter\"\x8b\x01\n" +
+	"\x10next_start_after\x18\a \x01(\fR\x0enextStartAfter\x12*\n" +
+	"\x11is_past_retention\x18\b \x01(\bR\x0fisPastRetention\"\x8b\x01\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +

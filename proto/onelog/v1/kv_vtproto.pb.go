@@ -307,6 +307,7 @@ func (m *Response) CloneVT() *Response {
 	r.FailedIndex = m.FailedIndex
 	r.Error = m.Error.CloneVT()
 	r.More = m.More
+	r.IsPastRetention = m.IsPastRetention
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1064,6 +1065,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if string(this.NextStartAfter) != string(that.NextStartAfter) {
+		return false
+	}
+	if this.IsPastRetention != that.IsPastRetention {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2275,6 +2279,16 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPastRetention {
+		i--
+		if m.IsPastRetention {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.NextStartAfter) > 0 {
 		i -= len(m.NextStartAfter)
 		copy(dAtA[i:], m.NextStartAfter)
@@ -3483,6 +3497,9 @@ func (m *Response) SizeVT() (n int) {
 	l = len(m.NextStartAfter)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPastRetention {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5971,6 +5988,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.NextStartAfter = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPastRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPastRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10138,6 +10175,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextStartAfter = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPastRetention", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPastRetention = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
