@@ -46,7 +46,7 @@ var (
 	errRetentionExpired = errors.New("half of the idempotency key's retention has passed")
 )
 
-// call is one request. All but state is constant or guarded by shard.mutex.
+// call is one request. All but the atomic fields is constant or guarded by shard.mutex.
 type call struct {
 	ctx   context.Context
 	done  func(*onelogv1.Response)
@@ -63,6 +63,8 @@ type call struct {
 	state atomic.Uint64
 	// link has the current attempt. It is nil while the call waits.
 	link *link
+	// certificateName is nil, or that of the connections on which a write with a session is sent.
+	certificateName atomic.Pointer[string]
 
 	previous, next *call
 	// sequence is the shard's next sequence number when the call was added.
@@ -84,6 +86,8 @@ type call struct {
 
 	slot                    uint16
 	isRead, acceptsFollower bool
+	// hasSession is false for a forwarded request, whose session is already bound to a name.
+	hasSession bool
 	// isRepeatable is false for a write without identity.
 	isRepeatable bool
 	// isUnknown is set once an attempt of a write may have taken effect.
@@ -118,6 +122,7 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 		present := time.Now()
 		c.deadline = max(present.Sub(r.startTime)+min(deadline.Sub(present), math.MaxInt64/2), 1)
 	}
+	c.hasSession = !c.isRead && message.Idempotency == nil && !r.config.IsForwarder
 	size := message.SizeVT()
 	capacity := size
 	if !c.isRepeatable && !r.config.IsForwarder {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -42,9 +43,12 @@ func (l *link) runStream() error {
 	l.mutex.Unlock()
 	defer connectTimer.Stop()
 
-	openStream := l.router.config.Dialer.OpenGRPCStream
+	var certificateName atomic.Pointer[string]
+	dialer := l.router.config.Dialer
+	dialer.TLS = observeCertificate(dialer.TLS, &certificateName)
+	openStream := dialer.OpenGRPCStream
 	if l.router.table.Load().usesFramedProtocol {
-		openStream = l.router.config.Dialer.OpenFramedStream
+		openStream = dialer.OpenFramedStream
 	}
 	l.router.connectionCount.Add(1)
 	stream, err := openStream(ctx, l.address, l.router.clusterID)
@@ -68,7 +72,7 @@ func (l *link) runStream() error {
 		if isFirst {
 			connectTimer.Stop()
 			l.endFirstDial()
-			sender.Go(func() { l.sendBatches(ctx, stream) })
+			sender.Go(func() { l.sendBatches(ctx, stream, certificateName.Load()) })
 		}
 	}
 }
@@ -135,7 +139,7 @@ func (l *link) deliverResponses(attempts []attempt, responses []*onelogv1.Respon
 	}
 }
 
-func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream) {
+func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream, certificateName *string) {
 	var attempts []attempt
 	var frame []byte
 	// A receive costs less than a select.
@@ -160,6 +164,7 @@ func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream) {
 		if needsPing {
 			err = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
 		}
+		bindSessions(attempts, certificateName)
 		remaining, withdrawnSize := attempts, sumLargeSizes(attempts)
 		for len(remaining) > 0 && err == nil {
 			var batch []attempt
