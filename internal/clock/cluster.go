@@ -15,12 +15,13 @@ const (
 
 	// MaxSampleDelayMs bounds the age of a reading of another node's clock when it is first used.
 	MaxSampleDelayMs = 2_000
+	// MinStepBackMs is the smallest step back of a steady clock. Peers could not tell a smaller one from delay.
+	MinStepBackMs = 1_000
 
 	// slewUpdateCount is the number of updates per millisecond of slew.
 	slewUpdateCount = 10
 	// outvotedUpdateCount is the number of updates for which a majority must
-	// disagree before a steady clock follows it. Frames that were buffered during a
-	// pause disagree for less, and so do the nodes during AcceptWallClock.
+	// disagree before a steady clock follows it. The nodes disagree for less during AcceptWallClock.
 	outvotedUpdateCount = 20
 
 	unknownOffset = math.MinInt64
@@ -35,6 +36,8 @@ type Samples struct {
 	NodeCount int
 	// IsComplete is set if every reachable peer has a sample.
 	IsComplete bool
+	// Readings also has the peers that were connected until recently.
+	Readings []Reading
 }
 
 // Cluster estimates cluster time, the median of the nodes' steady clocks.
@@ -44,8 +47,9 @@ type Samples struct {
 // steady clocks, else from the times that other nodes have reported, and only then from the wall clocks.
 // All values are offsets from the node's monotonic time, in milliseconds.
 type Cluster struct {
-	steadyOffset, medianOffset atomic.Int64
-	mayStartFromWallClocks     atomic.Bool
+	steadyOffset           atomic.Int64
+	readings               atomic.Pointer[Readings]
+	mayStartFromWallClocks atomic.Bool
 
 	// mutex guards the fields below, and the stores to the offsets.
 	mutex                      sync.Mutex
@@ -57,16 +61,20 @@ type Cluster struct {
 func NewCluster() *Cluster {
 	c := &Cluster{reportedOffsets: map[uint32]int64{}}
 	c.steadyOffset.Store(unknownOffset)
-	c.medianOffset.Store(unknownOffset)
 	return c
 }
 
 // GetOffset returns cluster time. It is unknown until the steady clock has
 // started, and while no majority agrees with it.
 func (c *Cluster) GetOffset() (offset int64, isKnown bool) {
-	offset = c.medianOffset.Load()
-	return offset, offset != unknownOffset
+	if readings := c.GetReadings(); readings != nil {
+		return readings.Offset, true
+	}
+	return 0, false
 }
+
+// GetReadings returns nil while cluster time is unknown.
+func (c *Cluster) GetReadings() *Readings { return c.readings.Load() }
 
 // GetSteadyOffset returns this node's steady clock.
 func (c *Cluster) GetSteadyOffset() (offset int64, isStarted bool) {
@@ -91,7 +99,9 @@ func (c *Cluster) RecordReportedTime(nodeID uint32, offset int64) {
 func (c *Cluster) AcceptWallClock(wallOffset int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.steadyOffset.Store(wallOffset)
+	if steady, isStarted := c.GetSteadyOffset(); !isStarted || wallOffset > steady || wallOffset <= steady-MinStepBackMs {
+		c.steadyOffset.Store(wallOffset)
+	}
 	c.outvotedCount = 0
 }
 
@@ -104,6 +114,10 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		if steady, isStarted = c.selectStart(samples); !isStarted {
 			return
 		}
+		// The peers may have slewed ahead of this node's previous process, and a restart must not advance its clock.
+		if IsAgreement(steady, samples.Wall) {
+			steady = min(steady, samples.Wall)
+		}
 	}
 	if c.updateCount++; c.updateCount%slewUpdateCount == 0 && IsAgreement(steady, samples.Wall) {
 		steady += max(-1, min(samples.Wall-steady, 1))
@@ -114,11 +128,16 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 	} else if c.outvotedCount++; c.outvotedCount >= outvotedUpdateCount {
 		steady, c.outvotedCount = median, 0
 	}
-	if !isDecided || c.outvotedCount > 0 {
-		median = unknownOffset
-	}
 	c.steadyOffset.Store(steady)
-	c.medianOffset.Store(median)
+	if !isDecided || c.outvotedCount > 0 {
+		c.readings.Store(nil)
+		return
+	}
+	readings := &Readings{Offset: median, steady: steady, reference: steady, peers: samples.Readings}
+	if IsAgreement(steady, samples.Wall) {
+		readings.reference = max(steady, samples.Wall)
+	}
+	c.readings.Store(readings)
 }
 
 func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {

@@ -59,9 +59,7 @@ type Loop struct {
 	// busySince is the offset from startTime at which the uncounted busy time began.
 	startTime time.Time
 	busySince time.Duration
-	// lastBusyTime is the length of the cycle before the latest wait.
-	lastBusyTime time.Duration
-	// hasBacklog is set if a socket has had backlogSize of input since then.
+	// hasBacklog is set if a socket has had backlogSize of input since the latest wait.
 	hasBacklog bool
 }
 
@@ -154,7 +152,7 @@ func (l *Loop) beginWait(state int32, timeout time.Duration) time.Duration {
 	if l.hasBacklog {
 		l.backlogTime.Add(int64(now - l.busySince))
 	}
-	l.lastBusyTime, l.busySince, l.hasBacklog = now-l.busySince, now, false
+	l.busySince, l.hasBacklog = now, false
 	if l.waitState.Store(state); l.isWoken.Load() || l.hasNotified.Load() {
 		return 0
 	}
@@ -165,11 +163,6 @@ func (l *Loop) endWait(timeout time.Duration) {
 	if l.waitState.Store(stateRunning); timeout > 0 {
 		l.busySince = time.Since(l.startTime)
 	}
-}
-
-// GetInputDelay bounds how long the loop has left the input unread that a handler of this socket is receiving, unless that was a backlog.
-func (s *Socket) GetInputDelay() time.Duration {
-	return s.loop.lastBusyTime + time.Since(s.loop.startTime) - s.loop.busySince
 }
 
 // GetBusyTime returns the time since New, up to the latest Poll, in which the loop did not wait.

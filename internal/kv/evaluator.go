@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
@@ -49,6 +50,7 @@ type Evaluator struct {
 	measuredAt   int64
 	// ttlStart is the time of the current request, which may be later than that of the open entry.
 	ttlStart    uint64
+	clockBounds clock.Bounds
 	lastVersion uint64
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
@@ -119,7 +121,7 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 		return nil
 	}
 	e.OpenEntry(now)
-	e.ttlStart = max(now, e.time.Deadline)
+	e.ttlStart = e.getTTLStart(task, now)
 	clearRewoundRecords(&e.time, task, scratch.records)
 	switch {
 	case task.hasIdempotencyKey():

@@ -43,6 +43,18 @@ func (e *Evaluator) getMeasuredTime() uint64 {
 	return e.measuredTime + uint64(e.host.GetElapsedMilli()-e.measuredAt)
 }
 
+// SetClockBounds sets the bounds that belong to the time of the next requests.
+func (e *Evaluator) SetClockBounds(bounds *clock.Bounds) { e.clockBounds = *bounds }
+
+// getTTLStart returns the time from which the TTLs of task count. The longest one needs the largest margin.
+func (e *Evaluator) getTTLStart(task *Task, now uint64) uint64 {
+	var longestTTL uint64
+	for _, operation := range task.Request.Operations {
+		longestTTL = max(longestTTL, operation.TtlMs)
+	}
+	return max(now+e.clockBounds.GetTTLMargin(longestTTL), e.time.Deadline)
+}
+
 // advanceTime sets the time of a new entry. now is cluster time, or 0 if that is
 // unknown. It reports whether the entry must carry the retention lag.
 //

@@ -83,14 +83,16 @@ func (s *store) getClusterTime(elapsed int64) uint64 {
 	return 0
 }
 
-// GetClusterTime implements shard.Host. It is constant within a cycle, so that
-// the time cannot become unknown between a replica's check and its use.
+// GetClusterTime implements shard.Host.
 func (w *worker) GetClusterTime() uint64 {
-	if w.clusterTimeAt != w.now {
-		w.clusterTime, w.clusterTimeAt = w.store.getClusterTime(w.now), w.now
+	if w.clockReadings == nil {
+		return 0
 	}
-	return w.clusterTime
+	return uint64(max(w.now+w.clockReadings.Offset, 0))
 }
+
+// GetClockReadings implements shard.Host.
+func (w *worker) GetClockReadings() *clock.Readings { return w.clockReadings }
 
 // GetClusterTime returns cluster time in Unix milliseconds, or the wall clock while that is unknown.
 func (n *Node) GetClusterTime() uint64 {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/shard"
@@ -109,9 +110,8 @@ type worker struct {
 	// now is the monotonic time at the start of the cycle, in milliseconds.
 	now       int64
 	nextAudit int64
-	// clusterTime is the result of GetClusterTime while now is clusterTimeAt.
-	clusterTime   uint64
-	clusterTimeAt int64
+	// clockReadings is constant within a cycle, so that cluster time cannot become unknown between a replica's check and its use.
+	clockReadings *clock.Readings
 	// sealTimeout is the time from the start of the cycle until a stream's batch is due.
 	sealTimeout time.Duration
 	// hadInput is set if anything happened since the last tick.
@@ -189,12 +189,14 @@ func (w *worker) run() {
 			w.deactivateReplicas()
 			return
 		}
-		previous := now
+		// The time is read after the input is taken, or a pause in between would date requests before they were sent.
+		input, previous := w.takeInbox(), now
+		w.clockReadings = w.store.transport.GetClusterClock().GetReadings()
 		if w.now, now = w.store.transport.GetElapsedMilli(), time.Since(startTime); now-previous > maxCycleGap {
 			w.checkFenceAfterPause()
 		}
 		w.streams.SetTime(now)
-		w.handleInput()
+		w.handleInput(input)
 		if now >= tickTime {
 			if isIdle, tickTime = !w.handleTick(), now+consensus.TickInterval; isIdle {
 				tickTime = now + idleInterval
@@ -223,8 +225,7 @@ func (w *worker) takeInbox() *inbox {
 	return input
 }
 
-func (w *worker) handleInput() {
-	input := w.takeInbox()
+func (w *worker) handleInput(input *inbox) {
 	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.actions) > 0
 	w.releaseResponses()
 	// A move, or another worker's flush, frees room without a callback on this worker.

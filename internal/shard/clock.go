@@ -1,9 +1,41 @@
 package shard
 
-import "github.com/dorellpay/onelog/internal/kv"
+import (
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/kv"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
 
-// getTime returns cluster time in Unix milliseconds, or 0 while it is unknown.
-func (s *Shard) getTime() uint64 { return s.host.GetClusterTime() }
+// clockBounds caches the bounds for one pair of readings and membership.
+type clockBounds struct {
+	clock.Bounds
+	readings   *clock.Readings
+	membership *nodev1.Membership
+}
+
+func (s *Shard) getClockBounds() *clock.Bounds {
+	cached, readings, membership := &s.clockBounds, s.host.GetClockReadings(), s.GetMembership()
+	if readings != nil && (readings != cached.readings || membership != cached.membership) {
+		var voterIDs []uint32
+		for _, member := range membership.GetMembers() {
+			if !member.Learner {
+				voterIDs = append(voterIDs, member.NodeId)
+			}
+		}
+		*cached = clockBounds{Bounds: readings.GetBounds(s.GetNodeID(), voterIDs), readings: readings, membership: membership}
+	}
+	return &cached.Bounds
+}
+
+// getTime returns the time by which records expire, in Unix milliseconds, or 0 while it is unknown.
+func (s *Shard) getTime() uint64 {
+	now, bounds := s.host.GetClusterTime(), s.getClockBounds()
+	// A follower logs no time, and may be connected to its leader only.
+	if now == 0 || bounds.LacksMajority && s.leader != nil {
+		return 0
+	}
+	return uint64(max(int64(now)+bounds.Expiry, 0))
+}
 
 // GetTimeAhead returns how far deadline time is ahead of cluster time, unless the
 // next entry would set it back.

@@ -6,6 +6,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -20,6 +21,8 @@ type Host interface {
 	GetElapsedMilli() int64
 	// GetClusterTime returns Unix milliseconds, or 0 while cluster time is unknown.
 	GetClusterTime() uint64
+	// GetClockReadings returns the clocks behind GetClusterTime, or nil.
+	GetClockReadings() *clock.Readings
 	// FetchRecords runs task.FetchRecords and calls s.ResumeTask.
 	FetchRecords(s *Shard, task *Task)
 	// ScanRecords takes a view now, runs task.RunScan on it and calls s.ResumeTask.
@@ -60,8 +63,9 @@ type Shard struct {
 	originals             map[uint32]*Task
 	writeCount, readCount uint64
 
-	follower  followerReads
-	freshness freshness
+	follower    followerReads
+	freshness   freshness
+	clockBounds clockBounds
 }
 
 // New returns an inactive replica. Call RecoverEntry for each entry after the

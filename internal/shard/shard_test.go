@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/request"
@@ -39,6 +40,7 @@ type testHost struct {
 	nodeID              uint32
 	replica             *Shard
 	clusterTime         uint64
+	clockReadings       *clock.Readings
 	isThrottled, isFull bool
 	// entries is the log from index 2 on.
 	entries []*raftpb.Entry
@@ -58,6 +60,7 @@ func (h *testHost) IsSuspect() bool                    { return false }
 
 func (h *testHost) GetLink(nodeID uint32) consensus.Link { return h.group.hosts[nodeID] }
 func (h *testHost) GetElapsedMilli() int64               { return h.group.elapsedMilli }
+func (h *testHost) GetClockReadings() *clock.Readings    { return h.clockReadings }
 func (h *testHost) GetClusterTime() uint64               { return h.clusterTime }
 func (h *testHost) GetFormatVersion() uint32             { return format.CurrentVersion }
 func (h *testHost) GetRandom() uint64                    { return 0 }

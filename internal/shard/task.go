@@ -215,6 +215,7 @@ func (s *Shard) newThrottledRefusal() *onelogv1.Response {
 // evaluateTask adds a write, or a read that must advance shard time, to the open entry.
 func (s *Shard) evaluateTask(task *Task) {
 	l, now := s.leader, s.getTime()
+	l.evaluator.SetClockBounds(s.getClockBounds())
 	if task.Request.Scan != nil {
 		l.evaluator.OpenEntry(now)
 	} else if task.response = l.evaluator.EvaluateRequest(&task.Task, now, &s.scratch.Evaluation); task.response == nil {

@@ -1,47 +1,72 @@
 package transport
 
-import "github.com/dorellpay/onelog/internal/clock"
+import (
+	"fmt"
 
-const (
-	// maxSampleDelay is the wait for a busy loop beyond which a sample of a peer's clock is only a lower bound.
-	maxSampleDelay = TickInterval
-	// After maxLateWindowCount windows of such samples they count, so that a loop that stays slow still follows its peers.
-	maxLateWindowCount = 4
+	"github.com/dorellpay/onelog/internal/clock"
 )
 
-// peerClock estimates a peer's clock minus Transport.GetElapsedMilli. Delay only
-// lowers a sample, so the estimate is the highest recent one.
+const (
+	// decayTicks is the time in which an estimate falls by 1 ms. That is twice as fast as a steady clock slews.
+	decayTicks = 5
+	// maxLateTicks is the time for which a connection may deliver only samples that disagree with its estimate.
+	maxLateTicks = 2 * responseTicks
+	// retainedTicks is the time for which the estimate of a disconnected peer is kept. It exceeds the age of a stale read.
+	retainedTicks = int64(RequirementDuration / TickInterval)
+)
+
+// peerClock estimates a peer's clock minus Transport.GetElapsedMilli, from the frames of one connection.
+//
+// Delay only lowers a sample, so the estimate is the highest one, and falls only as a slew requires. No delay can
+// imitate a step back, because only a step lowers the time from one frame to the next. The sample that
+// begins an estimate has a known maximum delay, because its frame was sent after the hello or the previous frame.
 type peerClock struct {
-	// bootID is the peer's boot that sent the samples.
-	bootID               uint64
-	isKnown, isSteady    bool
-	offset, windowOffset int64
-	hasWindowSample      bool
-	// hasPromptSample is false while the estimate may be low by a pause of this node's loop.
-	hasPromptSample bool
-	// lateWindowCount counts the windows since the last prompt sample.
-	lateWindowCount int
+	isKnown, isSteady bool
+	// isCurrent is set if the samples are from the peer's latest connection.
+	isCurrent bool
+	// offset is the estimate, and highestOffset plus maxDelay bounds the peer's clock from above.
+	offset, highestOffset, maxDelay int64
+	// frameTime and frameOffset are those of the latest sample.
+	frameTime, frameOffset int64
+	lateTicks, unusedTicks int64
 }
 
-func (c *peerClock) addSample(bootID uint64, isSteady bool, offset int64, isPrompt bool) {
-	// A clock that was set back counts at once, not after the window.
-	if !c.isKnown || bootID != c.bootID || isSteady != c.isSteady || !clock.IsAgreement(offset, c.offset) {
-		*c = peerClock{bootID: bootID, isKnown: true, isSteady: isSteady, offset: offset}
+// addSample takes the time of a frame that is read at now, on a connection whose hello was sent at helloTime.
+// After an error the peer's clock is unknown, and only a new connection can measure it.
+func (c *peerClock) addSample(frameTime int64, isSteady bool, now, helloTime int64) error {
+	offset := frameTime - now
+	if !c.isCurrent || isSteady != c.isSteady || frameTime < c.frameTime-clock.MinStepBackMs/2 {
+		maxDelay := now - helloTime
+		if c.isCurrent {
+			maxDelay = max(c.maxDelay, now-(c.frameTime-c.offset))
+		}
+		if maxDelay > clock.MaxSampleDelayMs {
+			*c = peerClock{}
+			return fmt.Errorf("the first sample of the peer's clock may be %d ms old, the limit is %d ms", maxDelay, clock.MaxSampleDelayMs)
+		}
+		*c = peerClock{isKnown: true, isCurrent: true, isSteady: isSteady, offset: offset, highestOffset: offset, maxDelay: maxDelay}
 	}
-	c.offset = max(c.offset, offset)
-	if isPrompt {
-		c.lateWindowCount = 0
-	}
-	if (isPrompt || c.lateWindowCount >= maxLateWindowCount) && (!c.hasWindowSample || offset > c.windowOffset) {
-		c.windowOffset, c.hasWindowSample, c.hasPromptSample = offset, true, true
-	}
+	c.offset, c.highestOffset = max(c.offset, offset), max(c.highestOffset, offset)
+	c.frameTime, c.frameOffset = frameTime, offset
+	return nil
 }
 
-// rotateWindow lets the estimate follow a clock that moved back.
-func (c *peerClock) rotateWindow() {
-	if c.lateWindowCount++; c.hasWindowSample {
-		c.offset, c.hasWindowSample = c.windowOffset, false
+// handleTick reports whether the samples contradict the estimate for longer than a backlog after a pause
+// explains. Either the frames are that late, or the peer's machine was suspended while this one was paused.
+func (c *peerClock) handleTick(tick int64, isConnected bool) (isContradicted bool) {
+	if !isConnected || !c.isCurrent {
+		if c.unusedTicks++; c.unusedTicks > retainedTicks {
+			*c = peerClock{}
+		}
+		return false
 	}
+	if tick%decayTicks == 0 {
+		c.offset = max(c.offset-1, c.frameOffset)
+	}
+	if c.lateTicks++; clock.IsAgreement(c.frameOffset, c.offset) {
+		c.lateTicks = 0
+	}
+	return c.lateTicks > maxLateTicks
 }
 
 // GetClusterClock returns the estimate of cluster time, relative to GetElapsedMilli.
@@ -63,22 +88,26 @@ func (t *Transport) updateClusterClock(tick int64) {
 	_, isStarted := t.clusterClock.GetSteadyOffset()
 	for _, peer := range t.ListPeers() {
 		peer.mutex.Lock()
-		if tick%(2*responseTicks) == 0 {
-			peer.clock.rotateWindow()
-		}
-		isConnected := peer.connection.Load() != nil
-		if isStarted && !isConnected {
-			// The peer may step its clock meanwhile. Before the start its last sample
-			// counts, because clock.Cluster.AllowWallClocks relies on it.
-			peer.clock = peerClock{}
-		}
+		c := peer.connection.Load()
+		isConnected := c != nil
+		isContradicted := peer.clock.handleTick(tick, isConnected)
 		estimate := peer.clock
 		peer.mutex.Unlock()
-		if isConnected || estimate.isKnown || peer.isRequired() {
+		if isContradicted {
+			t.config.Logger.Warn("the frames of a peer are late; reconnecting", "peer_node_id", peer.nodeID, "delay_ms", estimate.offset-estimate.frameOffset)
+			peer.detachConnection(c)
+		}
+		if estimate.isKnown {
+			samples.Readings = append(samples.Readings, clock.Reading{NodeID: peer.nodeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay})
+		}
+		// A disconnected peer may step its clock. Before the start its last sample
+		// counts, because clock.Cluster.AllowWallClocks relies on it.
+		hasSample := isConnected && estimate.isCurrent || !isConnected && !isStarted && estimate.isKnown
+		if isConnected || hasSample || peer.isRequired() {
 			samples.NodeCount++
 		}
 		switch {
-		case !estimate.isKnown, !estimate.hasPromptSample && isConnected:
+		case !hasSample:
 			samples.IsComplete = samples.IsComplete && !isConnected
 		case estimate.isSteady:
 			samples.PeerSteady = append(samples.PeerSteady, estimate.offset)

@@ -4,25 +4,64 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/clock"
 )
 
-func TestPeerClock_IsLoweredOnlyByPromptSamples(t *testing.T) {
-	var estimate peerClock
-	estimate.addSample(1, true, 4000, false)
-	require.False(t, estimate.hasPromptSample)
-	for _, step := range []struct {
-		offset, expected int64
-		isPrompt         bool
-	}{{5000, 5000, true}, {3000, 5000, false}, {3000, 5000, false}, {4990, 4990, true}} {
-		estimate.addSample(1, true, step.offset, step.isPrompt)
-		estimate.rotateWindow()
-		require.Equal(t, step.expected, estimate.offset)
-		require.True(t, estimate.hasPromptSample)
+const peerOffsetMs = 1_000_000
+
+// startPeerClock returns the estimate of a steady clock whose first frame was sent and read at time 0.
+func startPeerClock(t *testing.T) *peerClock {
+	estimate := &peerClock{}
+	require.NoError(t, estimate.addSample(peerOffsetMs, true, 0, 0))
+	return estimate
+}
+
+func TestPeerClock_IsLoweredByDelayOnlyAtTheRateOfASlew(t *testing.T) {
+	for _, delay := range []int64{700, 30_000} {
+		estimate := startPeerClock(t)
+		for tick := int64(1); tick <= 10; tick++ {
+			require.NoError(t, estimate.addSample(peerOffsetMs+100*tick, true, 100*tick+delay, 0))
+			require.False(t, estimate.handleTick(tick, true))
+		}
+		require.EqualValues(t, peerOffsetMs-2, estimate.offset)
+		require.EqualValues(t, peerOffsetMs, estimate.highestOffset)
 	}
-	for range maxLateWindowCount {
-		require.EqualValues(t, 4990, estimate.offset)
-		estimate.addSample(1, true, 3000, false)
-		estimate.rotateWindow()
+}
+
+func TestPeerClock_FollowsAStepAtOnce(t *testing.T) {
+	for _, step := range []int64{-clock.MinStepBackMs, -500_000, 1, 500_000} {
+		estimate := startPeerClock(t)
+		require.NoError(t, estimate.addSample(peerOffsetMs+step+100, true, 100, 0))
+		require.Equal(t, peerOffsetMs+step, estimate.offset)
 	}
-	require.EqualValues(t, 3000, estimate.offset, "the loop stays slow")
+}
+
+func TestPeerClock_StartsFromNoFrameThatMayHaveWaited(t *testing.T) {
+	const late = clock.MaxSampleDelayMs + 1
+	estimate := &peerClock{}
+	require.Error(t, estimate.addSample(peerOffsetMs, true, late, 0))
+	require.False(t, estimate.isKnown)
+
+	require.NoError(t, estimate.addSample(peerOffsetMs, false, 0, 0))
+	require.Error(t, estimate.addSample(peerOffsetMs+100, true, late, 0), "the peer starts its steady clock during a pause of this node")
+	require.False(t, estimate.isKnown)
+}
+
+func TestPeerClock_NeedsANewConnectionIfItsSamplesKeepDisagreeing(t *testing.T) {
+	estimate := startPeerClock(t)
+	require.NoError(t, estimate.addSample(peerOffsetMs, true, 30_000, 0))
+	for tick := range maxLateTicks {
+		require.False(t, estimate.handleTick(tick, true))
+	}
+	require.True(t, estimate.handleTick(maxLateTicks, true))
+}
+
+func TestPeerClock_ForgetsADisconnectedPeer(t *testing.T) {
+	estimate := startPeerClock(t)
+	for tick := range retainedTicks + 1 {
+		require.True(t, estimate.isKnown)
+		estimate.handleTick(tick, false)
+	}
+	require.False(t, estimate.isKnown)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -21,6 +20,8 @@ type connection struct {
 	// preferred is true if the node with the lower ID dialed. When both nodes
 	// dial at once, both keep that connection.
 	preferred bool
+	// helloTime is a result of Transport.getElapsedTime before this node's hello. The peer sends no frame before it has that.
+	helloTime time.Duration
 
 	// The times are results of Transport.getElapsedTime. Peer.mutex guards frameTime,
 	// which is that of the latest frame. The other two belong to the ticker.
@@ -70,7 +71,7 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 	dialed := c.peer != nil
 	var sent hello
 	if dialed {
-		sent = c.peer.buildHello()
+		sent, c.helloTime = c.peer.buildHello(), t.getElapsedTime()
 		if err := writeHello(socket, sent); err != nil {
 			return err
 		}
@@ -104,6 +105,7 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 	// A caller has to guess the store whose sighting it presents. After a wrong guess it sends no frame.
 	c.isVerified.Store(dialed || remote.seen.storeID == 0 || remote.seen.storeID == t.config.StoreID)
 	if !dialed {
+		c.helloTime = t.getElapsedTime()
 		if err := writeHello(socket, c.peer.buildHello()); err != nil {
 			return err
 		}
@@ -125,8 +127,8 @@ func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 		}
 		consumedSize += size
 		c.flags.Store(uint32(header.flags))
-		if !c.peer.recordFrame(c, header) {
-			return consumedSize, errors.New("connection was replaced")
+		if err := c.peer.recordFrame(c, header); err != nil {
+			return consumedSize, err
 		}
 		if !c.hasReceivedFrame {
 			c.hasReceivedFrame = true

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -114,6 +115,7 @@ func (p *Peer) attachConnection(c *connection) bool {
 	c.flags.Store(uint32(flagRequired | FlagCompares))
 	c.frameTime = p.transport.getElapsedTime()
 	c.silentSince = c.frameTime
+	p.clock.isCurrent = false
 	p.connection.Store(c)
 	if c.isVerified.Load() {
 		p.attempted.Store(true)
@@ -131,11 +133,11 @@ func (p *Peer) detachConnection(c *connection) {
 	}
 }
 
-// recordFrame returns false if c is no longer the peer's connection.
+// recordFrame fails if c is no longer the peer's connection, or cannot measure the peer's clock.
 //
 // A position is taken from frames and not from the hello: a node with an old
 // disk sends no frame, and so cannot overwrite the evidence against it.
-func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
+func (p *Peer) recordFrame(c *connection, header frameHeader) error {
 	now := p.transport.getElapsedTime()
 	seen := sighting{storeID: c.remote.storeID, position: c.remote.position}
 	seen.position.Offset = header.logOffset
@@ -143,14 +145,13 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connection.Load() != c {
-		return false
+		return errors.New("connection was replaced")
 	}
 	if header.logOffset != 0 {
 		p.recordSighting(seen)
 	}
-	p.clock.addSample(seen.position.BootID, header.flags&flagSteadyTime != 0, header.time-now.Milliseconds(), c.socket.GetInputDelay() <= maxSampleDelay)
 	c.frameTime = now
-	return true
+	return p.clock.addSample(header.time, header.flags&flagSteadyTime != 0, now.Milliseconds(), c.helloTime.Milliseconds())
 }
 
 // checkSilence closes a connection that has been silent for silenceTimeout, or else returns the time at

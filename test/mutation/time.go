@@ -11,4 +11,29 @@ var timeMutations = []mutation{
 		replacements: []replacement{ignoreReportedTimes},
 		tests:        []testName{nameSimulationTest("TestClockStep_ExpiresNothingWhicheverNodeKeepsRunning")},
 	},
+	{
+		name:         "expiry_by_median",
+		replacements: []replacement{{"internal/clock/bounds.go", "lower[len(lower)-rank]", "lower[(len(lower)-1)/2]"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges")},
+	},
+	{
+		name:         "ttl_starts_at_median",
+		replacements: []replacement{{"internal/clock/bounds.go", "upper[rank-1]", "upper[(len(upper)-1)/2]"}},
+		tests:        []testName{{"internal/clock", "TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority"}},
+	},
+	{
+		name:         "restart_advances_steady_clock",
+		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, samples.Wall)", ""}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges")},
+	},
+	{
+		name:         "delay_lowers_peer_clock",
+		replacements: []replacement{{"internal/transport/clock.go", "max(c.offset, offset), max(c.highestOffset, offset)", "offset, offset"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheDelayOfThePeerNetwork")},
+	},
+	{
+		name:         "late_frame_starts_peer_clock",
+		replacements: []replacement{{"internal/transport/clock.go", "maxDelay > clock.MaxSampleDelayMs", "false"}},
+		tests:        []testName{{"internal/transport", "TestPeerClock_StartsFromNoFrameThatMayHaveWaited"}},
+	},
 }

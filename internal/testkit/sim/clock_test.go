@@ -128,6 +128,11 @@ func (s *simulation) restartAll(offset time.Duration) {
 func (s *simulation) acceptClocks(offset time.Duration) {
 	s.t.Helper()
 	setClocks(offset, s.nodes...)
+	s.acceptWallClocks()
+}
+
+func (s *simulation) acceptWallClocks() {
+	s.t.Helper()
 	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
 		_, err := admin.AcceptWallClocks(ctx)
 		return err

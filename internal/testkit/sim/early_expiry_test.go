@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
+)
+
+// requireFullTTL puts a token, calls afterPut, and requires that the token expires, but not before its TTL.
+func (s *simulation) requireFullTTL(afterPut func()) {
+	s.t.Helper()
+	// The TTL outlasts the time for which a node keeps the clock of a failed peer.
+	const ttl = 40 * time.Second
+	startTime := time.Now()
+	key := s.putToken(ttl)
+	afterPut()
+	for s.readValue(key) != "" {
+		require.Less(s.t, time.Since(startTime), ttl+20*time.Second)
+		time.Sleep(max(ttl-10*time.Second-time.Since(startTime), 20*time.Millisecond))
+	}
+	require.GreaterOrEqual(s.t, time.Since(startTime), ttl)
+}
+
+func TestTTL_IsNotShortenedByTheDelayOfThePeerNetwork(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		setDelay := func(delay time.Duration) {
+			for _, machine := range s.nodes {
+				s.fabric.SetHostFaults(machine.host, simnet.HostFaults{Delay: delay})
+			}
+		}
+		for step := range 5 {
+			setDelay(time.Duration(step) * 50 * time.Millisecond)
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(5 * time.Second)
+		s.requireFullTTL(func() { setDelay(0) })
+	})
+}
+
+func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
+	const offset = 8 * time.Second
+	for name, fault := range map[string]func(s *simulation){
+		"two right clocks fail": func(s *simulation) { s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...) },
+		"the third restarts too": func(s *simulation) {
+			s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
+			s.nodes[2].startProcess()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newOptions().keepMarkers(), func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				time.Sleep(4 * time.Second)
+				// The step stands in for 8,000 s of slew.
+				setClocks(offset, s.nodes[:2]...)
+				s.acceptWallClocks()
+				time.Sleep(time.Second)
+				s.requireExactTTL()
+				s.requireFullTTL(func() { fault(s) })
+			})
+		})
+	}
+}

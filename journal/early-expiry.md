@@ -1,0 +1,48 @@
+# TTLs ended early
+
+**Found by** an independent check by a model, on real processes.
+
+| How it showed | Cause |
+|---|---|
+| A lease of 10 s had a second holder after 9.3 s, when a delay of 0.7 s between the nodes ended | The estimate of a peer's clock fell to its delayed samples within 4 s, and the TTL started at their median |
+| A lease of 20 s ended after 12.1 s, when two nodes failed and two others were 8 s ahead | The median of the connected nodes jumped |
+| Cluster time was 30 s behind for good after a pause during a start, and up to 35 s behind on saturated nodes | A frame that had waited for over 10 s passed as a step back |
+| After a pause of 300 ms, TTLs started before their requests were sent | A worker read the time, and then took its queued requests |
+
+## Fix
+
+**Samples.** The estimate is the highest sample of a connection, and falls by only 0.2%, which follows a slew. A step back is recognized by the
+times of two consecutive frames, which no delay can lower. The sample that begins an estimate has a bounded age, because its frame was sent after this node's hello
+or after the previous frame. Above 2 s the connection is closed. This replaces the loop's guess at its own input delay, which saw neither a pause inside
+the poller nor a backlog. A step back of less than 1 s is left to the slew, because frames of two goroutines can overtake each other.
+
+**Two times per shard.** Let q be a majority of the voters. A leader expires records by the q-th latest of their clocks, and starts TTLs at the q-th earliest.
+Some voter is among the q clocks of both, so its steady clock has advanced by the whole TTL in between. A leader with fewer than q readings has no time.
+Samples are lower bounds, which is the safe side for expiry. For the start, a sample is raised toward the leader's own clock by at most its possible delay.
+A restart must not advance a voter's clock, so it starts no later than its own wall clock, if the two agree.
+
+**The worker** reads the time after it has taken its input. No test can pause a process between two instructions, so only reading shows this.
+
+| Rejected option | Reason |
+|---|---|
+| Slew the published median | A restarted node would start at the new median, up to 10 s ahead of the others |
+| The earliest and the latest of all connected clocks | Safe, but one clock that is 9 s off would lengthen every TTL by 9 s |
+| The quantiles of a node's peers instead of a shard's voters | Two leaders of a shard have different peers, so their majorities need not overlap |
+| Add half of a round trip to each sample | The delay can be in one direction only |
+
+## What remains
+
+A steady clock slews by 0.1% toward a wall clock that is up to 10 s ahead. A TTL includes the slew that is pending on its leader when it starts.
+A later step of a majority of the wall clocks by less than 10 s still takes up to 0.1% from it. A node cannot tell that step from a short suspension
+of its machine, after which the wall clock is the right one. Without the slew, suspensions and drift would add up until a start of all nodes ended TTLs early by their sum.
+
+## Cost
+
+A TTL is 1 ms longer. While voters are down, it is longer by the difference between the remaining clocks. Nodes that restart with wall clocks up to 10 s behind
+take that time. A connection is closed if its frames are more than 10 s late for 2 s.
+
+## Tests
+
+`TestTTL_IsNotShortenedByTheDelayOfThePeerNetwork`, `TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges`, `TestPeerClock_StartsFromNoFrameThatMayHaveWaited`,
+and `TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority`, which tries every pair of majorities.
+`TestPeerClock_IsLoweredOnlyByPromptSamples` required the estimate to follow late samples, which is the bug, and was replaced.
