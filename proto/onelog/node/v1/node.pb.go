@@ -981,7 +981,11 @@ type AppliedState struct {
 	GraceBounds []*GraceBound `protobuf:"bytes,13,rep,name=grace_bounds,json=graceBounds,proto3" json:"grace_bounds,omitempty"`
 	// The first entries of some terms, in ascending order. They reveal a replica with another
 	// history. Releases that lack the field drop it, so no checksum of replicas covers it.
-	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	TermStarts []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// No data record expires after shard_time_ms and outside this range, unless an earlier release applied it.
+	// Releases that lack the fields drop them, so no checksum of replicas covers them.
+	FirstExpiryMs uint64 `protobuf:"varint,30,opt,name=first_expiry_ms,json=firstExpiryMs,proto3" json:"first_expiry_ms,omitempty"`
+	LastExpiryMs  uint64 `protobuf:"varint,31,opt,name=last_expiry_ms,json=lastExpiryMs,proto3" json:"last_expiry_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1116,20 @@ func (x *AppliedState) GetTermStarts() []*TermStart {
 		return x.TermStarts
 	}
 	return nil
+}
+
+func (x *AppliedState) GetFirstExpiryMs() uint64 {
+	if x != nil {
+		return x.FirstExpiryMs
+	}
+	return 0
+}
+
+func (x *AppliedState) GetLastExpiryMs() uint64 {
+	if x != nil {
+		return x.LastExpiryMs
+	}
+	return 0
 }
 
 // GraceBound covers the idempotency records whose grace period is at least grace_ms, and below
@@ -3329,7 +3347,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"U\n" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe0\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xae\x05\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -3349,7 +3367,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\frewind_bound\x18\f \x01(\v2\x16.onelog.node.v1.RewindR\vrewindBound\x12=\n" +
 	"\fgrace_bounds\x18\r \x03(\v2\x1a.onelog.node.v1.GraceBoundR\vgraceBounds\x12:\n" +
 	"\vterm_starts\x18\x14 \x03(\v2\x19.onelog.node.v1.TermStartR\n" +
-	"termStarts\"Q\n" +
+	"termStarts\x12&\n" +
+	"\x0ffirst_expiry_ms\x18\x1e \x01(\x04R\rfirstExpiryMs\x12$\n" +
+	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +

@@ -296,6 +296,8 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.ImportFence = m.ImportFence.CloneVT()
 	r.RetentionLagMs = m.RetentionLagMs
 	r.RewindBound = m.RewindBound.CloneVT()
+	r.FirstExpiryMs = m.FirstExpiryMs
+	r.LastExpiryMs = m.LastExpiryMs
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1460,6 +1462,12 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 				return false
 			}
 		}
+	}
+	if this.FirstExpiryMs != that.FirstExpiryMs {
+		return false
+	}
+	if this.LastExpiryMs != that.LastExpiryMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3136,6 +3144,20 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExpiryMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.FirstExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstExpiryMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.TermStarts) > 0 {
 		for iNdEx := len(m.TermStarts) - 1; iNdEx >= 0; iNdEx-- {
@@ -5505,6 +5527,12 @@ func (m *AppliedState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstExpiryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstExpiryMs))
+	}
+	if m.LastExpiryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastExpiryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8475,6 +8503,44 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstExpiryMs", wireType)
+			}
+			m.FirstExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstExpiryMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiryMs", wireType)
+			}
+			m.LastExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiryMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15357,6 +15423,44 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstExpiryMs", wireType)
+			}
+			m.FirstExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstExpiryMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiryMs", wireType)
+			}
+			m.LastExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiryMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
