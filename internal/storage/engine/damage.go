@@ -178,7 +178,7 @@ func (e *Engine) loadDamage() error {
 }
 
 // unreadableKeys remembers the lookups that have failed a checksum, until a flush or an installation changes the key.
-// Pebble searches each damaged block that it reads for the flipped bit, which would let retries occupy all readers.
+// A damaged block never enters the cache, so each retry would read it from the disk.
 type unreadableKeys map[string]error
 
 func (s *shard) findUnreadableKey(key []byte) error {

@@ -131,7 +131,7 @@ func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	} else if !isTable(name) {
 		return &metadataFile{File: file, fs: fs}, nil
 	}
-	return &openedTable{File: file, fs: fs, path: name, inode: fs.pool.openTable(name)}, nil
+	return &openedTable{File: checkedFile{file}, fs: fs, path: name, inode: fs.pool.openTable(name)}, nil
 }
 
 func (fs *guardedFS) Link(oldName, newName string) error {

@@ -95,26 +95,27 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 
 func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
 
-// openTable returns a reader of a table file that bypasses the database and its cache.
-func (e *Engine) openTable(name string) (*sstable.Reader, error) {
-	file, err := e.options.FS.Open(e.fs.PathJoin(e.options.Directory, name))
+// openTable returns a reader of a table file that bypasses the database and its cache. The reader closes the file.
+func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {
+	opened, err := e.options.FS.Open(e.fs.PathJoin(e.options.Directory, name))
+	file := checkedFile{opened}
 	if err != nil {
-		return nil, err
+		return nil, file, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, file, errors.Join(err, file.Close())
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, e.pebbleOptions.MakeReaderOptions())
 	if err != nil {
-		return nil, errors.Join(err, readable.Close())
+		return nil, file, errors.Join(err, readable.Close())
 	}
-	return reader, nil
+	return reader, file, nil
 }
 
 // verifyTable checks every block of a table file and returns its log index property.
 func (e *Engine) verifyTable(name string) (uint64, error) {
-	reader, err := e.openTable(name)
+	reader, _, err := e.openTable(name)
 	if err != nil {
 		return 0, err
 	}

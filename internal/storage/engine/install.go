@@ -116,7 +116,12 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 		return err
 	}
 	e.setExpiryState(shard, histogram, state)
-	e.setLostRanges(i.span.Shard, nil)
+	if e.getLostRanges(i.span.Shard) != nil {
+		e.setLostRanges(i.span.Shard, nil)
+		if err := e.options.FS.RemoveAll(e.getSalvagePath(i.span.Shard)); err != nil {
+			e.options.Logger.Warn("cannot remove the salvaged tables of a replaced replica", "shard", i.span.Shard, "error", err)
+		}
+	}
 	e.refreshDamage()
 	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
 	return nil

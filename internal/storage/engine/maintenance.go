@@ -157,7 +157,10 @@ func (e *Engine) waitForRetry(delay time.Duration) {
 		e.mutex.Lock()
 		isDeep, statsChanged := e.stats.Level0Depth >= uint64(2*e.tuning.Level0Depth), e.statsChanged
 		e.mutex.Unlock()
-		if blockingShard != nil && isDeep {
+		var compactionEnded <-chan struct{}
+		if blockingShard != nil && isDeep && e.scheduler.runningCount.Load() > 0 {
+			compactionEnded = e.scheduler.wakeup
+		} else if blockingShard != nil && isDeep {
 			err := e.checkError(e.salvageShard(blockingShard))
 			if blockingShard = nil; err == nil {
 				return
@@ -166,6 +169,8 @@ func (e *Engine) waitForRetry(delay time.Duration) {
 		}
 		select {
 		case <-statsChanged:
+			continue
+		case <-compactionEnded:
 			continue
 		case <-timeout:
 		case <-e.scheduler.retryWakeup:

@@ -94,7 +94,7 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
 	if len(value) == 0 && err == nil {
 		lost := r.findLostRange(key)
-		if lost == nil || !lost.containsKey(key) {
+		if lost == nil || !lost.containsKey(key) || !r.matchLostFilters(key) {
 			r.engine.countMiss(shard)
 			return nil, nil
 		}

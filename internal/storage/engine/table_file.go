@@ -2,9 +2,11 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -148,7 +150,8 @@ type openedTable struct {
 
 func (f *openedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	size, err := f.File.ReadAt(buffer, offset)
-	if err != nil {
+	// Pebble's event listener reports a failed checksum.
+	if err != nil && !errors.Is(err, pebble.ErrCorruption) {
 		f.fs.checkTableRead(f.path, err)
 	}
 	return size, err

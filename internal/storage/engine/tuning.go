@@ -15,6 +15,7 @@ const (
 	// pebbleFormat is part of the disk format: changing it needs a new formatVersion.
 	pebbleFormat = pebble.FormatValueSeparation
 
+	filterBitsPerKey  = 10
 	defaultCacheSize  = 64 << 20
 	maxOpenTableCount = 16 << 10
 	// maxFlushRoundSize is about what the default replay budget lets all shards
@@ -100,7 +101,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize:      e.tuning.BlockSize,
 		IndexBlockSize: 2 * e.tuning.BlockSize,
-		FilterPolicy:   bloom.FilterPolicy(10),
+		FilterPolicy:   bloom.FilterPolicy(filterBitsPerKey),
 		Compression:    func() *sstable.CompressionProfile { return e.tuning.Compression },
 	}
 	for level := range options.TargetFileSizes {
