@@ -49,9 +49,10 @@ type Evaluator struct {
 	measuredTime uint64
 	measuredAt   int64
 	// ttlStart is the time of the current request, which may be later than that of the open entry.
-	ttlStart    uint64
-	clockBounds clock.Bounds
-	lastVersion uint64
+	ttlStart        uint64
+	clockBounds     clock.Bounds
+	lastObservation timeSample
+	lastVersion     uint64
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
 	// overflowExpiry is the expiry of the session of overflowClientID, proposals included.

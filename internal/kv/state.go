@@ -28,7 +28,10 @@ type State struct {
 	// hasDeletions is set if active has a tombstone.
 	hasDeletions bool
 
-	time shardtime.Time
+	time     shardtime.Time
+	expiries expiryRange
+	// effectCount counts the effects that this State has applied.
+	effectCount uint64
 	// observedAt is the argument of the first ObserveTime after the last entry.
 	observedAt     int64
 	isTimeObserved bool
@@ -50,6 +53,7 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		generation:  1,
 		cacheOwner:  recordcache.NewOwner(),
 		time:        shardtime.FromState(applied),
+		expiries:    expiryRange{first: applied.FirstExpiryMs, last: applied.LastExpiryMs},
 		lastVersion: applied.LastVersion,
 		importFence: applied.ImportFence,
 		sessions:    sessions,
@@ -61,7 +65,9 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	reader := newEntryReader(entry)
 	s.applyTime(&reader)
 	var next effect
+	s.expiries.dropExpired(s.time.Deadline)
 	for reader.readEffect(&next) {
+		s.effectCount++
 		switch next.tag {
 		case tagResult:
 			s.sessions.applyResult(&next, s.time.Deadline)
@@ -76,6 +82,9 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 		}
 		if keyspace.GetKind(next.key) == keyspace.KindData {
 			s.lastVersion = max(s.lastVersion, record.Version)
+			if record.ExpiresAt > s.time.Deadline {
+				s.expiries.addExpiry(record.ExpiresAt)
+			}
 		}
 		s.active.Put(next.key, next.record)
 		s.hasDeletions = s.hasDeletions || len(next.record) == 0
@@ -86,6 +95,9 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 
 // GetShardTime returns the time of the last applied entry.
 func (s *State) GetShardTime() shardtime.Time { return s.time }
+
+// GetEffectCount changes with every entry that has more than a time.
+func (s *State) GetEffectCount() uint64 { return s.effectCount }
 
 // GetMemtableSize returns the bytes that the memtables hold.
 func (s *State) GetMemtableSize() int {
@@ -102,6 +114,8 @@ func (s *State) Export() *nodev1.AppliedState {
 		RetentionLagMs: s.time.RetentionLag,
 		Rewinds:        s.time.Rewinds,
 		RewindBound:    s.time.RewindBound,
+		FirstExpiryMs:  s.expiries.first,
+		LastExpiryMs:   s.expiries.last,
 		LastVersion:    s.lastVersion,
 		ImportFence:    s.importFence,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),

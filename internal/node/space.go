@@ -27,8 +27,8 @@ type reclaimer struct {
 type spaceState struct {
 	// isCurrent is the last argument of logstore.Store.SetCurrent.
 	isCurrent bool
-	// The applied index at the last audit, and at the last checkFollowerLag.
-	auditedIndex, checkedIndex uint64
+	// The effect count at the last audit, and the applied index at the last checkFollowerLag.
+	auditedEffectCount, checkedIndex uint64
 	// A flush is due once dueIndex is applied, until it is flushed.
 	dueIndex uint64
 	// Deletions start no flush before deletionTime. deletionDelay doubles while they continue,
@@ -108,8 +108,8 @@ func (w *worker) reclaimIdleShards(isLowOnSpace bool) {
 			hosted.ProposeTime()
 			w.markDirty(hosted)
 		}
-		isIdle := isLowOnSpace || isLogSlow || hosted.space.auditedIndex == hosted.GetAppliedIndex()
-		if hosted.space.auditedIndex = hosted.GetAppliedIndex(); !isIdle || hosted.suspended {
+		isIdle := isLowOnSpace || isLogSlow || hosted.space.auditedEffectCount == hosted.GetState().GetEffectCount()
+		if hosted.space.auditedEffectCount = hosted.GetState().GetEffectCount(); !isIdle || hosted.suspended {
 			continue
 		}
 		if isLowOnSpace && hosted.flush.usage.memtable > 0 {

@@ -60,7 +60,30 @@ func (s *Shard) GetNextRetentionTime() uint64 {
 // ProposeTime makes a leader that can take writes propose an entry that only advances shard time.
 func (s *Shard) ProposeTime() {
 	if s.IsReadyLeader() && !s.mustWait() {
-		s.leader.evaluator.OpenEntry(s.getTime())
+		s.leader.evaluator.OpenEntry(s.getEntryTime())
 		s.proposeEntry()
 	}
+}
+
+// getEntryTime returns the time for the next entry of a leader that can take writes. After a step back
+// it first proposes the time that was reached, and opens the entry that sets shard time back.
+func (s *Shard) getEntryTime() uint64 {
+	evaluator, now := s.leader.evaluator, s.getTime()
+	if reachedTime := evaluator.ObserveClusterTime(now); reachedTime != 0 {
+		s.proposeEntry()
+		evaluator.OpenEntry(reachedTime)
+		s.proposeEntry()
+		evaluator.ConfirmStepBack()
+		evaluator.OpenEntry(now)
+	}
+	return now
+}
+
+// tickTime logs a step back, and the expiry of records, if no request does.
+func (s *Shard) tickTime() (busy bool) {
+	l, now, sealedCount := s.leader, s.getTime(), s.leader.sealedCount
+	if s.IsReadyLeader() && (l.evaluator.ObserveClusterTime(now) != 0 || l.appliedCount == sealedCount && s.state.HasUnloggedExpiry(now)) {
+		s.ProposeTime()
+	}
+	return l.sealedCount != sealedCount
 }

@@ -103,5 +103,5 @@ func (s *Shard) tickLeader() (busy bool) {
 		l.limiters[kind].UpdateLimit(s.host.GetElapsedMilli(), s.taskCounts[kind])
 		busy = busy || l.limiters[kind].HasBacklog()
 	}
-	return busy
+	return s.tickTime() || busy
 }

@@ -214,7 +214,7 @@ func (s *Shard) newThrottledRefusal() *onelogv1.Response {
 
 // evaluateTask adds a write, or a read that must advance shard time, to the open entry.
 func (s *Shard) evaluateTask(task *Task) {
-	l, now := s.leader, s.getTime()
+	l, now := s.leader, s.getEntryTime()
 	l.evaluator.SetClockBounds(s.getClockBounds())
 	if task.Request.Scan != nil {
 		l.evaluator.OpenEntry(now)
@@ -360,7 +360,7 @@ func (s *Shard) ProposeChecksum() (uint64, error) {
 	if !s.IsReadyLeader() || s.mustWait() {
 		return 0, consensus.ErrNotLeader
 	}
-	s.leader.evaluator.OpenEntry(s.getTime())
+	s.leader.evaluator.OpenEntry(s.getEntryTime())
 	s.leader.evaluator.RequestChecksum()
 	s.proposeEntry()
 	return s.GetLastIndex(), nil

@@ -36,4 +36,14 @@ var timeMutations = []mutation{
 		replacements: []replacement{{"internal/transport/clock.go", "maxDelay > clock.MaxSampleDelayMs", "false"}},
 		tests:        []testName{{"internal/transport", "TestPeerClock_StartsFromNoFrameThatMayHaveWaited"}},
 	},
+	{
+		name:         "idle_shard_logs_no_expiry",
+		replacements: []replacement{{"internal/kv/unlogged_time.go", "s.expiries.last != 0", "false"}},
+		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},
+	},
+	{
+		name:         "rewind_from_last_entry",
+		replacements: []replacement{{"internal/kv/unlogged_time.go", "last.time != 0", "false"}},
+		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},
+	},
 }

@@ -1,0 +1,55 @@
+package kv
+
+import "github.com/dorellpay/onelog/internal/clock"
+
+// A rewind keeps a record expired only if the log has a time after its expiry. An idle shard
+// therefore logs the time when records expire, and every shard logs it before a rewind.
+
+// expiryLogIntervalMs bounds the rate of the entries that only log an expiry.
+const expiryLogIntervalMs = 1000
+
+// expiryRange covers the data records that expire after deadline time. It is zero if there is none.
+type expiryRange struct{ first, last uint64 }
+
+func (r *expiryRange) addExpiry(expiresAt uint64) {
+	if r.last == 0 || expiresAt < r.first {
+		r.first = expiresAt
+	}
+	r.last = max(r.last, expiresAt)
+}
+
+func (r *expiryRange) dropExpired(deadline uint64) {
+	if r.last <= deadline {
+		*r = expiryRange{}
+	}
+}
+
+// HasUnloggedExpiry reports whether an entry at cluster time now is due, because a record may have expired since the last one.
+func (s *State) HasUnloggedExpiry(now uint64) bool {
+	return s.expiries.last != 0 && now >= max(s.expiries.first, s.time.Deadline+expiryLogIntervalMs)
+}
+
+// timeSample is a reading of cluster time at a monotonic time.
+type timeSample struct {
+	time    uint64
+	elapsed int64
+}
+
+// ObserveClusterTime notes now, which is 0 if unknown. If cluster time was set back, it instead returns the time
+// that the shard would have reached without the step, until ConfirmStepBack. That time continues from this term's
+// last observation, which precedes every entry. So no other leader has started a TTL by the new time.
+func (e *Evaluator) ObserveClusterTime(now uint64) (reachedTime uint64) {
+	if now == 0 {
+		return 0
+	}
+	last, elapsed := &e.lastObservation, e.host.GetElapsedMilli()
+	reachedTime = last.time + uint64(elapsed-last.elapsed)
+	if last.time != 0 && now+clock.MaxDeviationMs < reachedTime && CanRewind(&e.time, e.host) {
+		return reachedTime
+	}
+	*last = timeSample{time: now, elapsed: elapsed}
+	return 0
+}
+
+// ConfirmStepBack follows the entry with the result of ObserveClusterTime.
+func (e *Evaluator) ConfirmStepBack() { e.lastObservation = timeSample{} }
