@@ -20,7 +20,7 @@ type adminCall = func(context.Context, adminv1.AdminClient) (*adminv1.Plan, erro
 func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
-		Short: "List, add, drain, remove or readdress nodes",
+		Short: "List, add, drain, remove, replace or readdress nodes",
 		Long: `Change the fleet. The cluster carries out a change by itself once it is accepted:
 interrupting a command only stops its progress output, and repeating it resumes that.`,
 		Args: cobra.NoArgs,
@@ -68,6 +68,13 @@ interrupting a command only stops its progress output, and repeating it resumes 
 			}, nil)
 		},
 	}, &cobra.Command{
+		Use:   "replace ID",
+		Short: "Rebuild a node in an empty or damaged data directory that the cluster does not accept by itself",
+		Long: `Rebuild a node in the empty or damaged data directory that it runs with. Check first that its
+volumes are mounted: the node's previous store is outdated from then on.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error { return replaceNode(command, flags, arguments) },
+	}, &cobra.Command{
 		Use:   "list",
 		Short: "List the nodes",
 		Args:  cobra.NoArgs,
@@ -81,6 +88,23 @@ interrupting a command only stops its progress output, and repeating it resumes 
 		},
 	})
 	return command
+}
+
+func replaceNode(command *cobra.Command, flags *clientFlags, arguments []string) error {
+	ids, err := parseIDs("node", arguments)
+	if err != nil {
+		return err
+	}
+	tolerateOutputErrors(command)
+	admin, err := connectAdmin(command, flags)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	if err := admin.AcceptReplacement(command.Context(), ids[0]); err != nil {
+		return err
+	}
+	return printNodeList(command, flags, admin.WaitForTopology(command.Context()).GetStatus())
 }
 
 func drainNodes(command *cobra.Command, flags *clientFlags, arguments []string, wait, remove bool) error {

@@ -281,6 +281,10 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 			return err
 		}
 		descriptor.ClientAddress, descriptor.PeerAddress, descriptor.HttpAddress = nodeStatus.Node.ClientAddress, nodeStatus.Node.PeerAddress, nodeStatus.Node.HttpAddress
+		descriptor.IsAddressReused = false
+		if request.AcceptsLocation && planner.NeedsRebuild(nodeStatus) {
+			descriptor.Location = nodeStatus.Node.Location
+		}
 		return nil
 	})
 }

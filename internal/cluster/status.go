@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -237,6 +238,7 @@ func (s *Survey) GetStatus() *Status {
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
 	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0 &&
 		len(result.DamagedReplicas) == 0 && !slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull })
+	result.Healthy = result.Healthy && !slices.ContainsFunc(s.Topology.Nodes, s.hasUnrecordedLocation)
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
@@ -269,6 +271,11 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
+	if err := planner.CheckReplacement(descriptor, reported); err != nil {
+		node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
+	} else if s.hasUnrecordedLocation(descriptor) {
+		node.Problem = cmp.Or(node.Problem, "the controller has not recorded the new location of the data directory yet")
+	}
 	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason
 	node.FreeBytes, node.IsDiskFull = reported.FreeBytes, reported.FreeBytes < reported.ReserveBytes
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes

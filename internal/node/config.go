@@ -45,6 +45,8 @@ type Config struct {
 	// Marker must outlive the process but not the machine's boot. With nil, every
 	// start compares the disk with other voters.
 	Marker *marker.Marker
+	// GetLocation, if not nil, returns NodeDescriptor.location.
+	GetLocation func() string
 	// GetCoreBusyTime, if not nil, returns the process's CPU time per core that it may use.
 	GetCoreBusyTime func() time.Duration
 	// GetMachineBusyTime, if not nil, returns Load.machine_busy_ns.

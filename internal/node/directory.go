@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -24,6 +25,9 @@ const (
 	discardName = "discard"
 	// preparedJoinName holds the request of PrepareJoin until the store first runs.
 	preparedJoinName = "join"
+
+	// lostAndFoundName belongs to the file system of a subdirectory that is a volume.
+	lostAndFoundName = "lost+found"
 
 	fileFormatVersion = 1
 )
@@ -80,9 +84,30 @@ func (d directory) removeFiles(names ...string) error {
 	return errors.Join(handle.Sync(), handle.Close())
 }
 
+// listSubdirectory returns the store's entries in a subdirectory, which may be missing.
+func (d directory) listSubdirectory(name string) ([]string, error) {
+	names, err := d.fs.List(d.joinPath(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(names, func(entry string) bool { return entry == lostAndFoundName }), err
+}
+
+// clearSubdirectory keeps the subdirectory itself, which may be a mount point or a symbolic link.
+func (d directory) clearSubdirectory(name string) error {
+	names, err := d.listSubdirectory(name)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	return directory{d.fs, d.joinPath(name)}.removeFiles(names...)
+}
+
 // eraseStore deletes the store. The discard marker must exist.
 func (d directory) eraseStore() error {
-	if err := d.removeFiles(identityName, topologyName, LogName, TablesName, damagedName); err != nil {
+	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
+		return err
+	}
+	if err := d.removeFiles(identityName, topologyName, damagedName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)
@@ -102,7 +127,14 @@ func (d directory) loadIdentity() (*nodev1.Identity, error) {
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	for _, name := range []string{topologyName, LogName, TablesName, damagedName} {
+	for _, name := range []string{LogName, TablesName} {
+		if names, err := d.listSubdirectory(name); err != nil {
+			return nil, err
+		} else if len(names) > 0 {
+			return nil, fmt.Errorf("%s has files, but %s does not exist: %w", d.joinPath(name), identityName, disk.ErrCorrupt)
+		}
+	}
+	for _, name := range []string{topologyName, damagedName} {
 		if found, err := d.hasFile(name); err != nil {
 			return nil, err
 		} else if found {
@@ -129,8 +161,7 @@ var errEmptySubdirectory = fmt.Errorf("the directory is missing or empty: %w", d
 // checkSubdirectories precedes any change of a store, so that half of one stays intact.
 func (d directory) checkSubdirectories() error {
 	for _, name := range []string{LogName, TablesName} {
-		names, err := d.fs.List(d.joinPath(name))
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+		if names, err := d.listSubdirectory(name); err != nil {
 			return err
 		} else if len(names) == 0 {
 			return fmt.Errorf("%s: %w", d.joinPath(name), errEmptySubdirectory)

@@ -63,6 +63,10 @@ func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined
 			consensus.ErrRefused, identity.StoreId, current.identity.StoreId, current.state)
 	case identity.ClusterName != n.config.ClusterName:
 		return false, fmt.Errorf("%w: cluster name %q, but this node has cluster-name %q", consensus.ErrRefused, identity.ClusterName, n.config.ClusterName)
+	// The controller of an earlier release adopts a directory at any location.
+	case findDescriptor(request.Topology, request.NodeId).GetLocation() != *n.location.Load() && !request.AcceptsLocation:
+		return false, fmt.Errorf(`%w: the cluster has not recorded the location %s; mount the node's volumes, or run "onelog node replace %d"`,
+			consensus.ErrRefused, *n.location.Load(), request.NodeId)
 	}
 	return false, nil
 }
@@ -148,7 +152,7 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 		}
 		n.config.Logger.Info("erasing the damaged store")
 		// Without its log the store cannot run again, and the marker gets room on a full disk.
-		if err := n.directory.removeFiles(LogName); err != nil {
+		if err := n.directory.clearSubdirectory(LogName); err != nil {
 			return err
 		}
 		if err := n.directory.writeFile(discardName, nil); err != nil {

@@ -47,6 +47,8 @@ type Node struct {
 
 	phase    atomic.Pointer[phase]
 	topology atomic.Pointer[nodev1.Topology]
+	// location is the result of Config.GetLocation when the directory was last read.
+	location atomic.Pointer[string]
 	// isAddressOwn is set while this process answers at the registered address, and isAddressTaken while another does.
 	isAddressConfirmed, isAddressOwn, isAddressTaken atomic.Bool
 	// detachedTopology routes to this process, if it is a cluster's only node and has not reached itself.
@@ -69,6 +71,7 @@ func New(config Config) (*Node, error) {
 		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), saturationEvents: make(chan struct{}, 1), drainConnections: func() {},
 	}
 	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
+	n.location.Store(new(string))
 	// A node that advertises no address serves only its own process.
 	n.isAddressConfirmed.Store(config.ClientAddress == "")
 	if err := disk.MakeDirectory(config.FS, config.DataDirectory); err != nil {
@@ -115,6 +118,9 @@ func (n *Node) Run(ctx context.Context) (err error) {
 
 // runDirectory serves the directory's content until that changes or ctx ends.
 func (n *Node) runDirectory(ctx context.Context) error {
+	if n.config.GetLocation != nil {
+		n.location.Store(new(n.config.GetLocation()))
+	}
 	identity, err := n.directory.loadIdentity()
 	if identity == nil {
 		n.topology.Store(nil)
@@ -134,7 +140,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 	case err != nil || ctx.Err() != nil:
 		return err
 	default:
-		n.config.Logger.Info("the data directory is empty; waiting to be added to a cluster")
+		n.config.Logger.Info("the data directory is empty; waiting to be added to a cluster", "location", *n.location.Load())
 		empty, err := n.directory.createEmptyPhase()
 		if err != nil {
 			return err

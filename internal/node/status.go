@@ -24,7 +24,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		State: current.state,
 		Node: &nodev1.NodeDescriptor{
 			Id: current.identity.NodeId, StoreId: current.identity.StoreId, Zone: config.Zone,
-			ClientAddress: config.ClientAddress, PeerAddress: config.PeerAddress, HttpAddress: config.HTTPAddress,
+			ClientAddress: config.ClientAddress, PeerAddress: config.PeerAddress, HttpAddress: config.HTTPAddress, Location: *n.location.Load(),
 		},
 		ClusterId: current.identity.ClusterId, ClusterName: config.ClusterName,
 		TopologyVersion: n.LoadTopology().GetVersion(), Problem: current.problem, Ready: n.IsReady(),

@@ -78,7 +78,7 @@ configuration file (data-dir: VALUE). Flags override the environment, which over
 			options.configureRuntime()
 			options.restrictDataDirectory()
 			fs := disk.NewPinnedFS(options.config.Node.DataDirectory, node.LogName, node.TablesName)
-			options.config.Node.FS = fs
+			options.config.Node.FS, options.config.Node.GetLocation = fs, fs.GetLocation
 			if err := prepare(&options.config); err != nil {
 				return err
 			}

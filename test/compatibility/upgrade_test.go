@@ -134,6 +134,13 @@ func requireRollingUpgrade(t *testing.T, released string, releasedVersion uint32
 		load.WaitForProgress()
 		c.RequireSuccess("verify")
 	}
+	// An upgraded node is rebuilt without an operator once the controller has recorded its location.
+	devtest.WaitUntil(t, "the topology has the location of node 4", func() bool {
+		connections := cluster.NewConnections(c.GetDialer().Dial)
+		defer connections.Close()
+		topology, err := cluster.FetchTopology(t.Context(), connections, c.Endpoints)
+		return err == nil && topology.Nodes[3].Location != ""
+	})
 	// Leaders of each release send snapshots to a node of the other one.
 	for nodeID, binary := range map[uint32]string{4: current, 5: released} {
 		c.WipeNode(nodeID)

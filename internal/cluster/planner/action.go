@@ -89,7 +89,7 @@ func (p *Planner) planNode(node *nodeState) (Kind, bool) {
 	}
 	switch node.status.State {
 	case nodev1.NodeStatus_STATE_EMPTY:
-		return Join, node.status.Node.StoreId == node.descriptor.StoreId
+		return Join, node.status.Node.StoreId == node.descriptor.StoreId && CheckReplacement(node.descriptor, node.status) == nil
 	case nodev1.NodeStatus_STATE_ACTIVE:
 		return SetTopology, node.topologyVersion < p.plan.Topology.Version
 	default:

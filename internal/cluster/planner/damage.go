@@ -25,7 +25,7 @@ type barrier struct {
 
 func (p *Planner) trackDamage(node *nodeState) {
 	storeID := node.status.GetNode().GetStoreId()
-	if node.status.GetState() != nodev1.NodeStatus_STATE_DAMAGED {
+	if node.status.GetState() != nodev1.NodeStatus_STATE_DAMAGED || CheckReplacement(node.descriptor, node.status) != nil {
 		node.damage = nil
 	} else if node.damage == nil || node.damage.storeID != storeID {
 		node.damage = &damage{storeID: storeID, round: p.round, barriers: make([]barrier, len(p.shards))}
@@ -54,7 +54,7 @@ func (d *damage) advanceBarriers(shards []shardState, oldestRound uint64) {
 }
 
 func (p *Planner) canEraseStore(node *nodeState) bool {
-	if node.damage == nil || node.damage.passedCount < len(p.shards) {
+	if node.damage == nil || node.damage.storeID != node.descriptor.StoreId && node.status.ClusterId == 0 || node.damage.passedCount < len(p.shards) {
 		return false
 	}
 	for id := range p.shards {

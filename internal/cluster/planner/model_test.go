@@ -14,20 +14,23 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const modelReplacementDelay = 20 * time.Second
+const (
+	modelReplacementDelay = 20 * time.Second
+	// A node's directory is at mountPointLocation while its volume is not mounted.
+	volumeLocation, mountPointLocation = "volume", "mount point"
+)
 
 type modelNode struct {
 	descriptor      *nodev1.NodeDescriptor
 	state           nodev1.NodeStatus_State
 	clusterID       uint64
 	isDown          bool
+	isCatchingUp    bool
 	topologyVersion uint64
 	replicas        map[uint32]*modelReplica
 	load            *nodev1.Load
-	// unmounted is the node with the directory that swapDirectory has replaced.
+	// unmounted is the node with the directory that exchangeDirectory has replaced.
 	unmounted *modelNode
-	// wasUnmounted is set for a store that has left its node at some time.
-	wasUnmounted bool
 }
 
 type modelReplica struct {
@@ -53,7 +56,9 @@ type model struct {
 	plan            *adminv1.Plan
 	nodes           map[uint32]*modelNode
 	shards          []modelShard
-	lastStoreID     uint64
+	// locations is indexed by store ID.
+	locations   map[uint64]string
+	lastStoreID uint64
 	// holdsSnapshots keeps learners empty.
 	holdsChanges, holdsSnapshots bool
 	actionCounts                 map[Kind]int
@@ -61,7 +66,7 @@ type model struct {
 }
 
 func newModel(t require.TestingT, nodeCount, shardCount, replicaCount int) *model {
-	m := &model{t: t, now: time.Unix(1, 0), nodes: make(map[uint32]*modelNode), actionCounts: make(map[Kind]int)}
+	m := &model{t: t, now: time.Unix(1, 0), nodes: make(map[uint32]*modelNode), actionCounts: make(map[Kind]int), locations: make(map[uint64]string)}
 	m.plan = &adminv1.Plan{Topology: &nodev1.Topology{ClusterId: 7, ClusterName: "model", Version: BootstrapVersion, ReplicaCount: uint32(replicaCount), NextNodeId: 1}}
 	topology := m.plan.Topology
 	topology.FormatVersion = format.CurrentVersion
@@ -91,6 +96,7 @@ func (m *model) appendNode(topology *nodev1.Topology) {
 	host := fmt.Sprintf("node%03d.onelog.example.com", id)
 	m.nodes[id] = &modelNode{descriptor: &nodev1.NodeDescriptor{
 		Id: id, Zone: fmt.Sprint("zone", id%5), ClientAddress: host + ":7401", HttpAddress: host + ":7402", PeerAddress: host + ":7403",
+		Location: volumeLocation,
 	}}
 	m.wipeNode(id)
 	topology.Nodes = append(topology.Nodes, m.nodes[id].descriptor)
@@ -105,20 +111,29 @@ func (m *model) joinNode(node *modelNode, topology *nodev1.Topology) {
 	}
 }
 
-func (m *model) wipeNode(id uint32) {
+func (m *model) wipeNode(id uint32) { m.startEmptyNode(id, m.nodes[id].descriptor.Location) }
+
+func (m *model) startEmptyNode(id uint32, location string) {
 	m.lastStoreID++
 	descriptor := m.nodes[id].descriptor.CloneVT()
-	descriptor.StoreId = m.lastStoreID
+	descriptor.StoreId, descriptor.Location, m.locations[m.lastStoreID] = m.lastStoreID, location, location
 	m.nodes[id] = &modelNode{descriptor: descriptor, isDown: m.nodes[id].isDown, replicas: make(map[uint32]*modelReplica)}
 }
 
-// swapDirectory restarts a node with the directory that the last call replaced, or else with an empty one.
-func (m *model) swapDirectory(id uint32) {
+// swapDirectory exchanges the volume of a node, which looks like the replacement of its disk.
+func (m *model) swapDirectory(id uint32) { m.exchangeDirectory(id, volumeLocation) }
+
+// exchangeDirectory restarts a node with the directory that the last call replaced, or else with an empty one at location.
+func (m *model) exchangeDirectory(id uint32, location string) {
 	previous := m.nodes[id]
-	if m.wipeNode(id); previous.unmounted != nil {
+	if m.startEmptyNode(id, location); previous.unmounted != nil {
 		m.nodes[id], previous.unmounted.isDown = previous.unmounted, previous.isDown
 	}
-	m.nodes[id].unmounted, previous.wasUnmounted = previous, true
+	if previous.descriptor.Location == volumeLocation {
+		m.nodes[id].unmounted = previous
+	} else {
+		m.nodes[id].unmounted = nil
+	}
 	for _, replica := range previous.replicas {
 		replica.isLeader = false
 	}
@@ -195,6 +210,7 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 	}
 	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
 	status.MaxFormatVersion, status.Load = m.plan.Topology.FormatVersion, node.load
+	status.Ready = node.state == nodev1.NodeStatus_STATE_ACTIVE && !node.isCatchingUp
 	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
 		for _, id := range slices.Sorted(maps.Keys(node.replicas)) {
 			replica := node.replicas[id]
@@ -308,7 +324,7 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 		if action.NodeID == shard.leaderID || !m.hasLiveMajority(id, next) {
 			return false
 		}
-		m.checkRemoval(id, member, next)
+		m.checkRemoval(action, member, next)
 	}
 	shard.membership = next
 	return true
@@ -318,13 +334,17 @@ func countVoters(membership *nodev1.Membership) int {
 	return len(slices.DeleteFunc(slices.Clone(membership.Members), func(member *nodev1.Member) bool { return member.Learner }))
 }
 
-// checkRemoval requires that the quorum stays a majority of the placement, and
-// that a voter with intact data that was never unmounted leaves a full set of voters.
-func (m *model) checkRemoval(id uint32, removed *nodev1.Member, next *nodev1.Membership) {
-	replicaCount := min(int(m.plan.Topology.ReplicaCount), placement.MetadataReplicaCount)
+// checkRemoval requires that the quorum stays a majority of the placement, and that a voter with intact
+// data leaves a full set of voters, unless the action was planned while another volume had replaced its own.
+func (m *model) checkRemoval(action Action, removed *nodev1.Member, next *nodev1.Membership) {
+	id, replicaCount := action.ShardID, min(int(m.plan.Topology.ReplicaCount), placement.MetadataReplicaCount)
 	require.Greater(m.t, countVoters(next)/2+1, replicaCount/2, "quorum of shard %d", id)
-	node := m.nodes[removed.NodeId]
-	if removed.Learner || node == nil || node.wasUnmounted || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
+	node, plannedStoreID := m.nodes[removed.NodeId], FindNode(action.Topology, removed.NodeId).GetStoreId()
+	if node != nil && node.descriptor.Location == mountPointLocation {
+		node = node.unmounted
+	}
+	wasReplaced := plannedStoreID != removed.StoreId && m.locations[plannedStoreID] == volumeLocation
+	if removed.Learner || node == nil || wasReplaced || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
 		return
 	}
 	require.GreaterOrEqual(m.t, countVoters(next), replicaCount, "voters of shard %d", id)

@@ -50,6 +50,10 @@ type nodeState struct {
 	// isCurrent is true if the descriptor's store ID has not changed since
 	// status was requested.
 	isCurrent bool
+	// hasForeignStatus is true if the latest result came from a node of another cluster.
+	hasForeignStatus bool
+	// reachableSince is when status last ceased to be nil.
+	reachableSince time.Time
 	// full is the latest result with replicas, while the node serves.
 	full            Poll
 	topologyVersion uint64
@@ -157,7 +161,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 		case node == nil:
 			node = &nodeState{}
 		case node.descriptor.ClientAddress != descriptor.ClientAddress:
-			node.status, node.full = nil, Poll{}
+			node.status, node.full, node.hasForeignStatus = nil, Poll{}, false
 		case node.descriptor.StoreId != descriptor.StoreId:
 			node.isCurrent, node.full = false, Poll{}
 		}
@@ -173,6 +177,11 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	node.status, node.isCurrent = poll.Status, poll.Node.StoreId == node.descriptor.StoreId
 	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {
 		node.status = nil
+	}
+	clusterID := poll.Status.GetClusterId()
+	node.hasForeignStatus = clusterID != 0 && clusterID != p.plan.Topology.ClusterId
+	if previous == nil {
+		node.reachableSince = now
 	}
 	node.topologyVersion = node.status.GetTopologyVersion()
 	if node.awaitedPoll != 0 && poll.Round >= node.awaitedPoll {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -349,9 +350,12 @@ func injectFault(t *rapid.T, m *model) {
 		return node != nil && member.NodeId != nodeID && node.state == nodev1.NodeStatus_STATE_ACTIVE && node.descriptor.StoreId == member.StoreId
 	}
 	canLoseStore := !slices.ContainsFunc(m.shards, func(shard modelShard) bool { return !HasMajority(shard.membership, isIntact) })
-	switch fault := rapid.SampledFrom([]string{"stop", "start", "start", "wipe", "swap", "swap", "damage", "add", "drain", "wait"}).Draw(t, "fault"); {
+	switch fault := rapid.SampledFrom([]string{"stop", "start", "start", "wipe", "swap", "swap", "unmount", "damage", "add", "drain", "wait"}).Draw(t, "fault"); {
 	case fault == "stop" || fault == "start":
 		m.nodes[nodeID].isDown = fault == "stop"
+	case m.nodes[nodeID].descriptor.Location == mountPointLocation && fault != "unmount" && fault != "add" && fault != "drain" && fault != "wait":
+	case fault == "unmount" && (m.nodes[nodeID].unmounted == nil || m.nodes[nodeID].descriptor.Location == mountPointLocation):
+		m.exchangeDirectory(nodeID, mountPointLocation)
 	case fault == "wipe" && canLoseStore:
 		m.wipeNode(nodeID)
 	case fault == "swap" && canLoseStore:
@@ -402,8 +406,10 @@ func TestPlanner_IsSafeAndConvergesWithOverlappingControllers(t *testing.T) {
 				injectFault(t, m)
 			}
 		}
-		for _, node := range m.nodes {
-			node.isDown = false
+		for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+			if m.nodes[id].isDown = false; m.nodes[id].descriptor.Location == mountPointLocation {
+				m.exchangeDirectory(id, volumeLocation)
+			}
 		}
 		for _, c := range controllers {
 			execute(c, len(c.actions), false)

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -45,10 +46,9 @@ func AdoptReturnedStores(topology *nodev1.Topology, statuses map[uint32]*nodev1.
 }
 
 // adoptStore records the store that a node reports in next, a copy of its descriptor, if that store may be used or erased.
-func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
-	state, reported := node.status.GetState(), node.status.GetNode()
-	isNewStore := node.status != nil && (state == nodev1.NodeStatus_STATE_EMPTY || state == nodev1.NodeStatus_STATE_DAMAGED)
-	if !node.isCurrent || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
+func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor, now time.Time) {
+	isNewStore, reported := NeedsRebuild(node.status), node.status.GetNode()
+	if !node.isCurrent || isNewStore && !node.mayRebuild(now) || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
 		return
 	}
 	switch {

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// locationFormatVersion identifies the first release whose controller records locations.
+const locationFormatVersion = 4
+
+// hasUnrecordedLocation reports whether a node's store has moved, so that a start at its previous location would still be adopted.
+func (s *Survey) hasUnrecordedLocation(descriptor *nodev1.NodeDescriptor) bool {
+	reported := s.Statuses[descriptor.Id]
+	return format.GetVersion(s.Topology) >= locationFormatVersion && planner.IsServing(descriptor, reported) && reported.Node.Location != descriptor.Location
+}
+
+// AcceptReplacement lets the controller rebuild a node in the empty or damaged
+// directory that it runs with: see planner.CheckReplacement. It has no effect on an intact store.
+func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
+	descriptor := planner.FindNode(c.TakeSurvey(ctx).Topology, nodeID)
+	if descriptor == nil {
+		return fmt.Errorf("node %d is not in the cluster", nodeID)
+	}
+	address := descriptor.ClientAddress
+	if _, err := c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: nodeID, ClientAddress: address, AcceptsLocation: true})
+	}); err != nil {
+		return err
+	}
+	// The controller of an earlier release records no location. It adopts any directory, whose node then refuses to join.
+	return Retry(ctx, func() error {
+		survey := c.TakeSurvey(ctx)
+		if err := survey.Failures[nodeID]; err != nil {
+			return fmt.Errorf("node %d: %w", nodeID, err)
+		}
+		if planner.CheckReplacement(planner.FindNode(survey.Topology, nodeID), survey.Statuses[nodeID]) == nil {
+			return nil
+		}
+		ctx, cancel := withChangeTimeout(ctx)
+		defer cancel()
+		_, err := c.GetNode(address).Join(ctx, &nodev1.JoinRequest{Topology: survey.Topology, NodeId: nodeID, AcceptsLocation: true})
+		return err
+	})
+}

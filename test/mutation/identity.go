@@ -1,0 +1,21 @@
+package main
+
+func namePlannerTest(name string) testName { return testName{"internal/cluster/planner", name} }
+
+func init() { mutations = append(mutations, identityMutations...) }
+
+// identityMutations each let a store or a cluster pass for another.
+var identityMutations = []mutation{
+	{
+		name:         "directory_at_any_location_adopted",
+		replacements: []replacement{{"internal/cluster/planner/adoption.go", "case location == descriptor.Location:", "case true:"}},
+		tests: []testName{
+			namePlannerTest("TestPlanner_KeepsTheStoreOfANodeThatStartsAtAnotherLocation"), namePlannerTest("TestPlanner_IsSafeAndConvergesWithOverlappingControllers"),
+		},
+	},
+	{
+		name:         "reused_address_adopted",
+		replacements: []replacement{{"internal/cluster/planner/adoption.go", "next.IsAddressReused = true", "next.IsAddressReused = false"}},
+		tests:        []testName{namePlannerTest("TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun")},
+	},
+}
