@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -116,6 +117,25 @@ func TestImportedIdempotencyRecord_IsRefusedWhenItsResponseDoesNotFit(t *testing
 	message.Operations[0].Imported = &onelogv1.Imported{Version: 1, IdempotencyKey: retry.Idempotency.Key}
 	shard.executeRequest(message)
 	requireError(t, shard.executeRequest(retry), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+}
+
+func TestImportedIdempotencyRecord_IsNotReturnedWithAnErrorThatNoEvaluationStores(t *testing.T) {
+	const overflow = onelogv1.ErrorCode_ERROR_CODE_OVERFLOW
+	for _, failure := range []*onelogv1.Error{
+		{Code: overflow, Reason: 99}, {Code: overflow, RequiredResultSize: 1}, {Code: overflow, ShardTime: &onelogv1.ShardTime{}},
+		{Code: onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE},
+	} {
+		shard, retry := newTestShard(t), buildPut("a", nil, 0)
+		retry.Idempotency = &onelogv1.Idempotency{Key: []byte("payment")}
+		fingerprint := computeFingerprint(retry.Operations, &Scratch{})
+		message := buildPut("a", appendResponse(fingerprint[:], request.NewRefusal(0, failure)), 0)
+		message.Operations[0].Imported, message.Operations[0].ExpiresAtMs = &onelogv1.Imported{Version: 1, IdempotencyKey: retry.Idempotency.Key}, 1_000_000
+		_, refusal := request.ValidateContent(message)
+		require.Contains(t, refusal.GetMessage(), "not an exported idempotency record", failure)
+		// An earlier release has stored it.
+		shard.executeRequest(message)
+		requireError(t, shard.executeRequest(retry), request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+	}
 }
 
 func TestImportedResult_KeepsItsExpiryWhileMeasuredTimeIsAhead(t *testing.T) {

@@ -15,8 +15,13 @@ const overloadCounter = "refused_requests"
 // refusalCounts counts by reason the refusals that this node has made. Index 0 takes all other errors.
 type refusalCounts [request.ReasonCount]atomic.Uint64
 
-// CountRefusal counts a refusal of this process. reason must be below request.ReasonCount.
-func (n *Node) CountRefusal(reason onelogv1.RefusalReason) { n.metrics.refusals[reason].Add(1) }
+// CountRefusal counts a refusal of this process.
+func (n *Node) CountRefusal(reason onelogv1.RefusalReason) {
+	if reason < 0 || reason >= request.ReasonCount {
+		reason = 0
+	}
+	n.metrics.refusals[reason].Add(1)
+}
 
 func isOverloadReason(reason onelogv1.RefusalReason) bool {
 	return request.GetReasonCode(reason) == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED

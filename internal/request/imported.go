@@ -2,6 +2,7 @@ package request
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -23,6 +24,11 @@ const (
 	// maxIdempotencyRecordSize fits a response with the largest amount of values.
 	maxIdempotencyRecordSize = MaxRequestSize + 64<<10
 )
+
+// storableCodes are the errors with which the execution of operations can end.
+var storableCodes = []onelogv1.ErrorCode{
+	onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW,
+}
 
 // validateImported checks a request whose first operation is imported.
 func validateImported(request *onelogv1.Request) *onelogv1.Error {
@@ -89,19 +95,27 @@ func validateIdempotencyRecord(operation *onelogv1.Operation) *onelogv1.Error {
 		return NewTooLargeError("idempotency record size in bytes", len(operation.Value), maxIdempotencyRecordSize)
 	}
 	var response onelogv1.Response
-	if len(operation.Value) < FingerprintSize || response.UnmarshalVTUnsafe(operation.Value[FingerprintSize:]) != nil || !isStorable(&response) {
+	if len(operation.Value) < FingerprintSize || response.UnmarshalVTUnsafe(operation.Value[FingerprintSize:]) != nil || !IsStorable(&response) {
 		return NewInvalidError("the value (%d bytes) is not an exported idempotency record", len(operation.Value))
 	}
 	return nil
 }
 
-func isStorable(response *onelogv1.Response) bool {
-	switch response.Outcome {
+// IsStorable reports whether the evaluation of a write can have produced response. Nodes
+// and clients act on the other codes and fields, so a stored result must not have them.
+func IsStorable(response *onelogv1.Response) bool {
+	if response.More || len(response.NextStartAfter) > 0 {
+		return false
+	}
+	switch failure := response.Error; response.Outcome {
 	case Applied:
-		return response.Error == nil && len(response.Results) >= 1 && len(response.Results) <= MaxOperationCount
+		return failure == nil && len(response.Results) >= 1 && len(response.Results) <= MaxOperationCount
 	case ConditionFailed:
-		return response.Error == nil && len(response.Results) == 1
+		return failure == nil && len(response.Results) == 1
+	case NotApplied:
+		return len(response.Results) == 0 && slices.Contains(storableCodes, failure.GetCode()) &&
+			failure.EqualVT(&onelogv1.Error{Code: failure.Code, Message: failure.Message})
 	default:
-		return response.Outcome == NotApplied && response.Error != nil && len(response.Results) == 0
+		return false
 	}
 }

@@ -83,7 +83,7 @@ func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, pr
 		return err
 	}
 	_ = secured.SetDeadline(time.Time{})
-	socket.Start(s.newFramedConnection(socket, secured.LocalAddr().(connectionAddress).connection.selectAccounts(preamble.Caller), principal))
+	socket.Start(s.newFramedConnection(socket, secured.LocalAddr().(connectionAddress).connection.selectAccounts(principal, preamble.Caller), principal))
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"path"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +28,7 @@ import (
 
 const (
 	nodeServicePrefix = "/onelog.node.v1.Node/"
+	reflectionPrefix  = "/grpc.reflection."
 	// maxLoggedRequestSize excludes topologies from the audit log.
 	maxLoggedRequestSize = 512
 	// streamWorkerCount goroutines serve unary calls, so that their stacks grow once.
@@ -37,7 +40,7 @@ const (
 // tlsConfig is nil for plaintext. Its listener must come from WrapListener.
 func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
 	grpcServer := rpc.NewServer(protocolDispatcher{rpc.NewCredentials(tlsConfig), s},
-		grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
+		grpc.InTapHandle(s.authorizeCall), grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
 	registrar := chargingRegistrar{server: s, target: grpcServer}
 	onelogv1.RegisterKVServer(registrar, kvService{server: s})
 	s.registerHealth(registrar)
@@ -59,27 +62,52 @@ func getAuthenticatedPrincipal(authentication credentials.AuthInfo) *security.Pr
 
 // isPublicMethod reports whether any certificate of the CA may call method.
 func isPublicMethod(method string) bool {
-	return strings.HasPrefix(method, "/onelog.v1.KV/") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, "/grpc.reflection.")
+	return strings.HasPrefix(method, "/onelog.v1.KV/") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, reflectionPrefix)
+}
+
+// authorizeCall refuses an administrative call by its headers, before gRPC reads or decodes its message. It must not block.
+func (s *Server) authorizeCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	if isPublicMethod(info.FullMethodName) {
+		return ctx, nil
+	}
+	principal := getPrincipal(ctx)
+	if principal.IsPrivileged() {
+		return ctx, nil
+	}
+	method := fmt.Sprintf("%.200s", info.FullMethodName)
+	remote, _ := peer.FromContext(ctx)
+	s.logAction(principal, remote.Addr.String(), method, codes.PermissionDenied.String())
+	return ctx, status.Errorf(codes.PermissionDenied, "%s requires an administrator or node certificate, and %q is neither", method, principal.Name)
 }
 
 // interceptUnary sees only the services that the caller has added.
 func (s *Server) interceptUnary(ctx context.Context, in any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (out any, err error) {
-	message, _ := in.(proto.Message)
-	err = s.runPrivileged(ctx, info.FullMethod, message, func() error {
+	err = s.runPrivileged(ctx, info.FullMethod, func() (any, error) {
 		out, err = handler(ctx, in)
-		return err
+		return in, err
 	})
 	return out, err
 }
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if !isPublicMethod(info.FullMethod) {
-		return s.runPrivileged(stream.Context(), info.FullMethod, nil, func() error { return handler(service, stream) })
+		return s.runPrivileged(stream.Context(), info.FullMethod, func() (any, error) {
+			if info.IsClientStream {
+				return nil, handler(service, stream) // Its messages carry values.
+			}
+			recorder := &recordingStream{ServerStream: stream}
+			err := handler(service, recorder)
+			return recorder.request, err
+		})
 	}
-	if !s.callBytes.TryAcquire(streamOverhead) {
+	overhead := int64(streamOverhead)
+	if strings.HasPrefix(info.FullMethod, reflectionPrefix) {
+		overhead = reflectionOverhead
+	}
+	if !s.callBytes.TryAcquire(overhead) {
 		return memoryError{errTooManyCalls}
 	}
-	defer s.callBytes.Release(streamOverhead)
+	defer s.callBytes.Release(overhead)
 	if info.FullMethod == onelogv1.KV_Stream_FullMethodName {
 		if err := s.checkCaller(stream.Context(), info.FullMethod); err != nil {
 			return err
@@ -87,8 +115,20 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		return handler(service, stream)
 	}
 	charged := &chargedStream{ServerStream: stream, receiver: s.newMessageReceiver(stream.Context(), func() {})}
+	charged.receiver.acceptsOnlySmallMessages = true
 	defer charged.releaseMessage()
 	return handler(service, charged)
+}
+
+// recordingStream keeps the request of a call that streams only its responses.
+type recordingStream struct {
+	grpc.ServerStream
+	request any
+}
+
+func (s *recordingStream) RecvMsg(message any) error {
+	s.request = message
+	return s.ServerStream.RecvMsg(message)
 }
 
 func (s *Server) checkCaller(ctx context.Context, method string) error {
@@ -122,26 +162,22 @@ func getCallerProcess(ctx context.Context) rpc.Process {
 	return rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
 }
 
-// runPrivileged authorizes, runs and logs an administrative call. Only streams
-// carry values, and their messages are not logged: in is nil for them.
-func (s *Server) runPrivileged(ctx context.Context, method string, in proto.Message, handle func() error) error {
+// runPrivileged runs and logs an administrative call that authorizeCall has admitted. handle returns the request to log, or nil.
+func (s *Server) runPrivileged(ctx context.Context, method string, handle func() (in any, err error)) error {
 	principal, c := getPrincipal(ctx), getConnection(ctx)
 	c.beginRequest()
 	defer c.endRequest()
-	var err error
-	if principal.IsPrivileged() {
-		if err = cmp.Or(s.checkRecipient(ctx, method), s.checkCaller(ctx, method)); err == nil {
-			err = handle()
-		}
-		if isRoutineCall(principal, method) {
-			return err
-		}
-	} else {
-		in, err = nil, status.Errorf(codes.PermissionDenied, "%s requires an administrator or node certificate, and %q is neither", method, principal.Name)
+	var in any
+	err := cmp.Or(s.checkRecipient(ctx, method), s.checkCaller(ctx, method))
+	if err == nil {
+		in, err = handle()
+	}
+	if isRoutineCall(principal, method) {
+		return err
 	}
 	parameters := ""
-	if in != nil && proto.Size(in) <= maxLoggedRequestSize {
-		parameters = protojson.MarshalOptions{}.Format(in)
+	if message, isMessage := in.(proto.Message); isMessage && proto.Size(message) <= maxLoggedRequestSize {
+		parameters = protojson.MarshalOptions{}.Format(message)
 	}
 	remote, _ := peer.FromContext(ctx)
 	s.logAction(principal, remote.Addr.String(), method, status.Code(err).String(), slog.String("parameters", parameters))
@@ -153,8 +189,10 @@ func (s *Server) runPrivileged(ctx context.Context, method string, in proto.Mess
 func isRoutineCall(principal *security.Principal, method string) bool {
 	name, isNodeService := strings.CutPrefix(method, nodeServicePrefix)
 	switch {
-	case strings.HasPrefix(path.Base(method), "Get"), path.Base(method) == "Reconcile":
+	case strings.HasPrefix(path.Base(method), "Get"):
 		return true
+	case path.Base(method) == "Reconcile":
+		return principal.MayBeNode()
 	case principal.IsUnauthenticated:
 		return isNodeService && !strings.HasSuffix(name, "Join") && name != "ReadShard"
 	default:

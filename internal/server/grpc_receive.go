@@ -45,6 +45,8 @@ type messageReceiver struct {
 	// onWaiting is nil for a unary call. For a stream it runs every pongInterval
 	// while the node, rather than the client, delays the next message.
 	onWaiting func()
+	// acceptsOnlySmallMessages is set for a service whose replies repeat the request, and are not charged.
+	acceptsOnlySmallMessages bool
 }
 
 func (s *Server) newMessageReceiver(ctx context.Context, onWaiting func()) messageReceiver {
@@ -60,6 +62,9 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 		return 0, err
 	}
 	if size > smallMessageSize {
+		if r.acceptsOnlySmallMessages {
+			return 0, status.Errorf(codes.InvalidArgument, "the message has %d bytes, which exceeds this method's limit of %d", size, smallMessageSize)
+		}
 		if err := r.acquireBytes(memory.Input, int64(size), size); err != nil {
 			return 0, err
 		}

@@ -41,7 +41,8 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...st
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
+	// A collection occupies every worker, and compression would take about 1 MiB for each concurrent scrape.
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{CoalesceGather: true, DisableCompression: true}))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { s.serveAdministrative(w, r, administrative) })
 
 	// A page of another site must not write through a browser's certificate or

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
@@ -45,8 +46,8 @@ type connectionAddress struct {
 }
 
 // selectAccounts returns the connection of a stream of caller. A node's stream carries forwarded requests.
-func (c *connection) selectAccounts(caller rpc.Process) *connection {
-	if caller.ID == "" {
+func (c *connection) selectAccounts(principal *security.Principal, caller rpc.Process) *connection {
+	if caller.ID == "" || !principal.MayBeNode() {
 		return c
 	}
 	return &connection{c.clientSocket, c.listener.server.forwardedPools.NewConnection()}

@@ -14,11 +14,13 @@ import (
 // The charges of a request, in bytes. The overheads estimate goroutines, buffers and structs.
 const (
 	// Connections, and gRPC calls, each get 1/overheadDivisor of the memory budget.
-	overheadDivisor     = 8
-	minOverheadBudget   = 32 << 20
-	connectionOverhead  = 48 << 10
-	callOverhead        = 16 << 10
-	streamOverhead      = 32 << 10
+	overheadDivisor    = 8
+	minOverheadBudget  = 32 << 20
+	connectionOverhead = 48 << 10
+	callOverhead       = 16 << 10
+	streamOverhead     = 32 << 10
+	// reflectionOverhead adds the requests and replies that gRPC buffers for a caller that does not read.
+	reflectionOverhead  = 256 << 10
 	requestOverhead     = 640
 	operationOverhead   = 256
 	responseOverhead    = 128

@@ -26,7 +26,7 @@ const (
 func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	s, ctx := k.server, stream.Context()
 	trigger := rpc.NewBatchTrigger()
-	queue := newResponseQueue(s, getConnection(ctx).selectAccounts(getCallerProcess(ctx)), trigger)
+	queue := newResponseQueue(s, getConnection(ctx).selectAccounts(getPrincipal(ctx), getCallerProcess(ctx)), trigger)
 	receiver := &streamReceiver{messageReceiver: s.newMessageReceiver(ctx, queue.requestPong), queue: queue, caller: caller{Principal: getPrincipal(ctx)}}
 	receiver.connection = queue.connection
 	if err := s.checkCallClusterID(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -131,6 +132,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("PrefixRolesHoldOnEveryProtocolAndNode", c.testPrefixRoles)
 	t.Run("StoredRepliesNeedPermission", c.testStoredReplies)
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
+	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
 	t.Run("FilesReloadWithoutRestart", c.testReload)
 	for _, s := range c.servers {
 		require.NotContains(t, s.readLog(t), secretValue)
@@ -189,6 +191,9 @@ func (c secureCluster) testPrefixRoles(t *testing.T) {
 		}
 		_, err := goClient.ScanPage(devtest.NewContext(t), "{a}/", "", 0)
 		require.Equal(t, roles.canRead, err == nil, "%s: %v", name, err)
+	}
+	for _, header := range []string{"If-Match", "If-None-Match"} {
+		c.servers[0].newHTTPClient(c.loadConfig(t, "writer")).RequireStatus(t, 403, "PUT", "/v1/kv/%7Ba%7D/n", "", header, `"1", "2"`, identityHeader, header)
 	}
 	other := c.newClient(t, "other")
 	_, err := other.ScanPage(devtest.NewContext(t), "{a}", "", 0)
@@ -253,6 +258,12 @@ func (c secureCluster) testAdministration(t *testing.T) {
 				return true
 			})
 		}
+		if name == "admin" {
+			devtest.WaitUntil(t, "a logged Reconcile", func() bool {
+				_, _ = adminv1.NewAdminClient(plain).Reconcile(ctx, &adminv1.ReconcileRequest{})
+				return strings.Contains(s.readLog(t), "Admin/Reconcile principal=admin")
+			})
+		}
 		n.RequireStatus(t, map[bool]int{true: 200, false: 403}[isAllowed], "GET", "/debug/pprof/heap", "")
 		n.RequireStatus(t, 200, "GET", "/metrics", "")
 	}
@@ -264,6 +275,28 @@ func (c secureCluster) testAdministration(t *testing.T) {
 	} {
 		require.Regexp(t, pattern, s.readLog(t))
 	}
+}
+
+func (c secureCluster) testEarlyRefusals(t *testing.T) {
+	s := c.servers[0]
+	connection := s.dialGRPC(t, c.loadConfig(t, "monitor"))
+	devtest.WaitUntil(t, "the refusal of a call without a message", func() bool {
+		stream, err := connection.NewStream(devtest.NewContext(t), &grpc.StreamDesc{ClientStreams: true}, nodev1.Node_SetTopology_FullMethodName)
+		require.NoError(t, err)
+		// A node that decodes first reports the missing message.
+		require.NoError(t, stream.CloseSend())
+		if err = stream.RecvMsg(&nodev1.Topology{}); devtest.IsTransientError(err) {
+			return false
+		}
+		require.Equal(t, codes.PermissionDenied, status.Code(err), err)
+		return true
+	})
+	devtest.WaitUntil(t, "the parameters of ReadShard in the log", func() bool {
+		stream, err := nodev1.NewNodeClient(s.dialGRPC(t, c.loadConfig(t, "admin"))).ReadShard(devtest.NewContext(t), &nodev1.ShardRequest{ShardId: 4711})
+		require.NoError(t, err)
+		_, _ = stream.Recv()
+		return regexp.MustCompile(`Node/ReadShard principal=admin .*parameters=.*4711`).MatchString(s.readLog(t))
+	})
 }
 
 func (c secureCluster) testReload(t *testing.T) {

@@ -97,8 +97,11 @@ func (p *Principal) encodeRoles() []*url.URL {
 // access every key.
 func (p *Principal) IsPrivileged() bool { return p.IsNode || p.IsAdministrator }
 
+// MayBeNode reports whether the principal is a node, or cannot be told from one.
+func (p *Principal) MayBeNode() bool { return p.IsNode || p.IsUnauthenticated }
+
 // Authorize checks a validated request. An operation whose result can reveal a
-// value needs read permission too. The check precedes deduplication, so it also
+// value, or that names versions, needs read permission too. The check precedes deduplication, so it also
 // guards stored replies.
 func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 	if p.IsPrivileged() {
@@ -120,7 +123,7 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		if operation.Type != request.Get {
 			failure = p.checkPrefix(roleWrite, p.WritePrefixes, operation.Key)
 		}
-		if failure == nil && request.RevealsValue(operation) {
+		if failure == nil && (request.RevealsValue(operation) || len(operation.ExpectedVersions) > 0) {
 			failure = p.checkPrefix(roleRead, p.ReadPrefixes, operation.Key)
 		}
 		if failure != nil {
@@ -142,7 +145,7 @@ func (p *Principal) checkPrefix(role string, prefixes []string, key []byte) *one
 // without this a caller could fetch or discard another caller's results. A node
 // forwards IDs that are bound already.
 func (p *Principal) BindClientID(clientID uint64) uint64 {
-	if p.IsNode || p.IsUnauthenticated {
+	if p.MayBeNode() {
 		return clientID
 	}
 	digest := sha256.Sum256(append(binary.LittleEndian.AppendUint64(nil, clientID), p.Name...))

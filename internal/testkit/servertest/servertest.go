@@ -90,8 +90,9 @@ func NewLeaderHandler(leaderID uint32) Handler {
 // Node is a mock node with its API servers.
 type Node struct {
 	*server.Server
-	GRPC    *grpc.Server
-	Process *simnet.Process
+	GRPC     *grpc.Server
+	Process  *simnet.Process
+	Registry *prometheus.Registry
 	// ClockError is added to the node's cluster time, and makes it not ready.
 	ClockError atomic.Int64
 	// RefusalCounts has the refusals that the server has reported, by reason.
@@ -179,10 +180,10 @@ func StartClusterWithBudget(t *testing.T, memoryBudget int64) *Cluster {
 
 // StartNode starts a node's process, and kills its previous one.
 func (c *Cluster) StartNode(id uint32) {
-	n := &Node{id: id, loop: eventloop.New(), cluster: c, Process: c.Fabric.Start(fmt.Sprintf("node%d", id))}
+	n := &Node{id: id, loop: eventloop.New(), cluster: c, Registry: prometheus.NewRegistry(), Process: c.Fabric.Start(fmt.Sprintf("node%d", id))}
 	n.Server = server.New(server.Config{
 		Node: n, Dialer: rpc.Dialer{Network: n.Process, Caller: rpc.Process{ID: fmt.Sprint(id), RegisteredAddress: GetAddress(id)}},
-		Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), MemoryBudget: c.memoryBudget,
+		Logger: slog.New(slog.DiscardHandler), Registry: n.Registry, MemoryBudget: c.memoryBudget,
 	})
 	n.GRPC = n.NewGRPCServer(nil)
 	httpServer := n.NewHTTPServer(http.NewServeMux(), GetAddress(id))
