@@ -378,7 +378,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "restart_from_wall_clocks",
-		replacements: []replacement{{"internal/clock/cluster.go", "case len(samples.PeerSteady) > 0:", "case false:"}},
+		replacements: []replacement{{"internal/clock/cluster.go", "case len(samples.PeerSteady) > 0:", "case false:"}, ignoreReportedTimes},
 		tests:        []testName{nameSimulationTest("TestClockStep_OfRunningNodesExpiresNothing")},
 	},
 	{

@@ -434,6 +434,7 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	r := new(GetStatusRequest)
 	r.OmitReplicas = m.OmitReplicas
 	r.CallerStoreId = m.CallerStoreId
+	r.ProbeCaller = m.ProbeCaller
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1605,6 +1606,9 @@ func (this *GetStatusRequest) EqualVT(that *GetStatusRequest) bool {
 		return false
 	}
 	if this.CallerStoreId != that.CallerStoreId {
+		return false
+	}
+	if this.ProbeCaller != that.ProbeCaller {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3536,6 +3540,16 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProbeCaller {
+		i--
+		if m.ProbeCaller {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.CallerStoreId != 0 {
 		i -= 8
@@ -5636,6 +5650,9 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	}
 	if m.CallerStoreId != 0 {
 		n += 9
+	}
+	if m.ProbeCaller {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9091,6 +9108,26 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallerStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCaller", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbeCaller = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16015,6 +16052,26 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CallerStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCaller", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProbeCaller = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
