@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 
@@ -76,7 +75,9 @@ configuration file (data-dir: VALUE). Flags override the environment, which over
 				return err
 			}
 			options.configureRuntime()
-			options.restrictDataDirectory()
+			if err := node.RestrictDirectory(options.config.Node.DataDirectory); err != nil {
+				options.config.Node.Logger.Warn("cannot restrict the data directory to its owner", "error", err)
+			}
 			fs := disk.NewPinnedFS(options.config.Node.DataDirectory, node.LogName, node.TablesName)
 			options.config.Node.FS, options.config.Node.GetLocation = fs, fs.GetLocation
 			if err := prepare(&options.config); err != nil {
@@ -150,17 +151,6 @@ func (o *serverOptions) completeConfig() (err error) {
 	}
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return nil
-}
-
-// restrictDataDirectory removes the group's access to the records of a data directory that an earlier release has created.
-func (o *serverOptions) restrictDataDirectory() {
-	for _, name := range []string{node.TablesName, node.LogName} {
-		if err := os.Chmod(filepath.Join(o.config.Node.DataDirectory, name), 0o700); errors.Is(err, os.ErrNotExist) {
-			return
-		} else if err != nil {
-			o.config.Node.Logger.Warn("cannot restrict the data directory to its owner", "error", err)
-		}
-	}
 }
 
 func requireLoopback(addresses ...string) error {

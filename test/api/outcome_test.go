@@ -111,10 +111,10 @@ func TestCommands_CreateFilesForTheOwnerOnly(t *testing.T) {
 	started, c := startSingleNode(t, devcluster.Options{DataDirectory: filepath.Join(directory, "cluster")})
 	c.requireStatus(t, 0, "put", "token", "secret")
 	require.NoError(t, started.Kill(1))
-	// Earlier releases created the directories with this mode.
-	for _, name := range []string{"log", "tables"} {
-		require.NoError(t, os.Chmod(filepath.Join(started.GetDataDirectory(1), name), 0o750))
-	}
+	// Earlier releases gave the group access to all files and directories.
+	require.NoError(t, filepath.Walk(started.GetDataDirectory(1), func(path string, info fs.FileInfo, _ error) error {
+		return os.Chmod(path, info.Mode().Perm()|0o040)
+	}))
 	require.NoError(t, started.Restart(1))
 	output := filepath.Join(directory, "output")
 	started.RequireSuccess("backup", filepath.Join(output, "backup"))
