@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/format"
@@ -77,7 +78,10 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 		writeJSON(w, http.StatusMethodNotAllowed, jsonapi.Error{Code: "method_not_allowed", Message: fmt.Sprintf("method is %.20s, expected %s", r.Method, allowed)})
 		return
 	}
-	if err := s.checkClusterID(r.Header.Values(rpc.ClusterIDHeader)); err != nil {
+	if err := s.checkClusterID(r.Header.Values(rpc.ClusterIDHeader)); status.Code(err) == codes.Unavailable {
+		writeRefusal(w, r, newNotJoinedError())
+		return
+	} else if err != nil {
 		writeJSON(w, http.StatusMisdirectedRequest, jsonapi.Error{Code: "wrong_cluster", Message: status.Convert(err).Message()})
 		return
 	}

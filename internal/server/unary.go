@@ -95,7 +95,9 @@ func (k kvService) executeWrite(ctx context.Context, in identified, operation *o
 }
 
 func (k kvService) executeRequest(ctx context.Context, message *onelogv1.Request) (*onelogv1.Response, error) {
-	if err := k.server.checkCallClusterID(ctx); err != nil {
+	if err := k.server.checkCallClusterID(ctx); status.Code(err) == codes.Unavailable {
+		return nil, newCallError(ctx, request.NewRefusal(0, newNotJoinedError()), request.IsRead(message))
+	} else if err != nil {
 		return nil, err
 	}
 	startTime := time.Now()
