@@ -28,18 +28,6 @@ func listLostStores(survey *cluster.Survey, lostNodeIDs []uint32) (storeIDs []ui
 	return storeIDs
 }
 
-// excludeFencedStores changes survey to show the serving stores that its topology lists as
-// lost as damaged, and returns their nodes. An interrupted recovery has not reached them.
-func excludeFencedStores(survey *cluster.Survey) (descriptors []*nodev1.NodeDescriptor) {
-	for _, descriptor := range survey.Topology.Nodes {
-		if status := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, status) && slices.Contains(survey.Topology.LostStoreIds, descriptor.StoreId) {
-			status.State, descriptors = nodev1.NodeStatus_STATE_DAMAGED, append(descriptors, descriptor)
-		}
-	}
-	survey.Shards = planner.MergeReports(survey.Topology, survey.Statuses)
-	return descriptors
-}
-
 // detectSupersededPlan reports whether the metadata group has regained its majority beside the
 // fence of an interrupted recovery. Its controller does nothing until the group is replaced.
 func detectSupersededPlan(ctx context.Context, client *cluster.Client, survey *cluster.Survey) (bool, error) {
@@ -55,20 +43,20 @@ func detectSupersededPlan(ctx context.Context, client *cluster.Client, survey *c
 // fenceLostStores gives every running node a topology that lists the lost stores.
 // A lost store that returns asks the nodes for their topology, and stops.
 func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) error {
-	topology := r.survey.Topology
-	if err := changeNodes(ctx, client, r.fencedNodes, func(ctx context.Context, node nodev1.NodeClient, _ *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
-		if status, err := node.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true}); err != nil || status.State == nodev1.NodeStatus_STATE_DAMAGED {
-			return nil, err
-		}
-		return node.SetTopology(ctx, topology)
+	topology := r.survey.Topology.CloneVT()
+	cluster.AddLostStores(topology, r.lostStoreIDs)
+	newRequest := func(descriptor *nodev1.NodeDescriptor) *nodev1.SetRecoveryTopologyRequest {
+		return &nodev1.SetRecoveryTopologyRequest{Condition: r.newCondition(descriptor.Id, r.Shards...), Topology: topology}
+	}
+	// A fence that only some nodes have makes the lost stores unusable until the command is repeated. So all nodes agree first.
+	if err := changeNodes(ctx, client, r.listServingNodes(), func(ctx context.Context, node nodev1.NodeClient, descriptor *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
+		return node.CheckRecoveryTopology(ctx, newRequest(descriptor))
 	}); err != nil {
 		return err
 	}
 	if r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
-		topology = topology.CloneVT()
 		topology.Version += planner.RecoveryGap
-		cluster.AddLostStores(topology, r.lostStoreIDs)
 	} else if len(r.lostStoreIDs) > 0 {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID})
@@ -88,7 +76,7 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		}
 	}
 	setTopology := func(ctx context.Context, node nodev1.NodeClient, descriptor *nodev1.NodeDescriptor) (*nodev1.Empty, error) {
-		return node.SetRecoveryTopology(ctx, &nodev1.SetRecoveryTopologyRequest{Condition: r.newCondition(descriptor.Id, r.Shards...), Topology: topology})
+		return node.SetRecoveryTopology(ctx, newRequest(descriptor))
 	}
 	if err := changeNodes(ctx, client, metadataNodes, setTopology); err != nil {
 		return err

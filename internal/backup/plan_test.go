@@ -22,7 +22,7 @@ func TestPlanFromSurvey_CountsOnlyVotersInTheStoreOfTheirMembership(t *testing.T
 	}
 	statuses := map[uint32]*nodev1.NodeStatus{1: status}
 	survey := &cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)}
-	recovery, err := planFromSurvey(t.Context(), survey, RecoveryOptions{}, false, nil)
+	recovery, err := planFromSurvey(t.Context(), newRecoverySurvey(survey), RecoveryOptions{}, false, nil)
 	require.NoError(t, err)
 	require.Len(t, recovery.Shards, 1)
 	require.EqualValues(t, 2, recovery.Shards[0].ShardID)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +31,9 @@ type Source string
 // The sources.
 const (
 	SourceReplica Source = "replica"
-	SourceBackup  Source = "backup"
+	// SourceFencedReplica is in a store that an earlier recovery has declared lost.
+	SourceFencedReplica Source = "fenced replica"
+	SourceBackup        Source = "backup"
 	// SourceTopology is for the metadata group, which needs no other data.
 	SourceTopology Source = "topology"
 )
@@ -52,6 +53,7 @@ type ShardRecovery struct {
 	// RefusesWrites is set if those are too few for the replica count.
 	RefusesWrites bool `json:"refuses_writes"`
 
+	source     candidate
 	membership *nodev1.Membership
 	versionGap uint64
 }
@@ -60,12 +62,10 @@ type ShardRecovery struct {
 type Recovery struct {
 	Shards []ShardRecovery `json:"shards"`
 
-	survey       *cluster.Survey
+	survey       *recoverySurvey
 	backup       *Directory
 	lostStoreIDs []uint64
-	// fencedNodes still run stores that an earlier recovery has fenced.
-	fencedNodes []*nodev1.NodeDescriptor
-	recoveryID  uint64
+	recoveryID   uint64
 }
 
 // RecoveryOptions describes a recovery.
@@ -90,8 +90,11 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, options RecoveryO
 func Recover(ctx context.Context, client *cluster.Client, options RecoveryOptions, scratch Directory, onProgress cluster.ProgressFunc) (*Recovery, error) {
 	var recoveryID uint64
 	recovery, err := waitForPlan(ctx, client, options, func(planned *Recovery) error {
+		if err := planned.survey.stopUnfencedStores(ctx, client); err != nil {
+			return err
+		}
 		if recoveryID == 0 {
-			recoveryID = chooseRecoveryID(planned.survey)
+			recoveryID = chooseRecoveryID(planned.survey.Survey)
 		}
 		planned.recoveryID = recoveryID
 		return planned.beginOnStores(ctx, client)
@@ -106,12 +109,11 @@ func Recover(ctx context.Context, client *cluster.Client, options RecoveryOption
 func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOptions, checkPlan func(*Recovery) error) (recovery *Recovery, err error) {
 	verifiedFiles := make(map[ShardFile]bool)
 	err = cluster.Retry(ctx, func() (err error) {
-		survey := client.TakeCompleteSurvey(ctx)
-		if err := ctx.Err(); err != nil {
+		survey, err := takeRecoverySurvey(ctx, client)
+		if err != nil {
 			return err
 		}
-		fencedNodes := excludeFencedStores(survey)
-		isPlanSuperseded, err := detectSupersededPlan(ctx, client, survey)
+		isPlanSuperseded, err := detectSupersededPlan(ctx, client, survey.Survey)
 		if err != nil {
 			return err
 		}
@@ -122,7 +124,6 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 		case err != nil || len(recovery.Shards) == 0:
 			return retry.MarkPermanent(err)
 		default:
-			recovery.fencedNodes = fencedNodes
 			return checkPlan(recovery)
 		}
 	})
@@ -130,10 +131,10 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 }
 
 // planFromSurvey verifies the backup's files that the plan needs, and adds them to verifiedFiles.
-func planFromSurvey(ctx context.Context, survey *cluster.Survey, options RecoveryOptions, isPlanSuperseded bool, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
-	lostNodeIDs, backup := options.LostNodeIDs, options.Backup
+func planFromSurvey(ctx context.Context, sources *recoverySurvey, options RecoveryOptions, isPlanSuperseded bool, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
+	survey, lostNodeIDs, backup := sources.Survey, options.LostNodeIDs, options.Backup
 	for _, nodeID := range lostNodeIDs {
-		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil {
+		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil && survey.Failures[nodeID] == nil {
 			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
 		} else if planner.IsServing(descriptor, survey.Statuses[nodeID]) {
 			return nil, fmt.Errorf("node %d is named as lost, but is running", nodeID)
@@ -145,7 +146,7 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 	if err != nil {
 		return nil, err
 	}
-	recovery := &Recovery{Shards: []ShardRecovery{}, survey: survey, backup: backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
+	recovery := &Recovery{Shards: []ShardRecovery{}, survey: sources, backup: backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
 		if hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded) {
@@ -159,14 +160,20 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 		valid := survey.Topology.FindValidReplicas(shardID)
 		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId())
 		firstReplicaID := max(highestNumber+planner.RecoveryGap, uint64(time.Now().Unix()))
-		survivor := chooseSurvivor(report, manifest != nil)
+		survivor, hasSurvivor := chooseCandidate(sources.candidates[shardID], manifest != nil)
+		var origin *nodev1.RecoveryOrigin
 		switch {
 		case len(shard.NodeIDs) == 0:
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
 		case shardID == keyspace.MetadataShard:
 			shard.Source = SourceTopology
-		case survivor.Status != nil:
-			shard.Source, shard.SourceNodeID, shard.Index = SourceReplica, survivor.NodeID, survivor.Status.LastIndex
+		case hasSurvivor:
+			shard.Source, shard.SourceNodeID, shard.Index, shard.source = SourceReplica, survivor.NodeID, survivor.Status.LastIndex, survivor
+			origin = &nodev1.RecoveryOrigin{MembershipVersion: survivor.getHistoryVersion(), Index: shard.Index}
+			if survivor.isFenced {
+				// A recovered membership that is lost by now may have used the versions after the usual gap.
+				shard.Source, shard.versionGap = SourceFencedReplica, VersionGap+uint64(time.Now().UnixMicro())
+			}
 		case manifest == nil:
 			return nil, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
 		default:
@@ -179,12 +186,13 @@ func planFromSurvey(ctx context.Context, survey *cluster.Survey, options Recover
 			}
 			shard.Source, shard.Index, shard.versionGap = SourceBackup, file.Index, manifest.computeVersionGap()
 		}
-		for _, replica := range report.Replicas {
+		for _, replica := range sources.candidates[shardID] {
 			if replica.Status.Damage != "" && replica.NodeID != shard.SourceNodeID {
 				shard.DamagedNodeIDs = append(shard.DamagedNodeIDs, replica.NodeID)
 			}
 		}
 		shard.membership = createMembership(survey.Topology, shard.NodeIDs, firstReplicaID)
+		shard.membership.Origin = origin
 		shard.RefusesWrites = shardID != keyspace.MetadataShard && !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
 		recovery.Shards = append(recovery.Shards, shard)
 	}
@@ -198,24 +206,6 @@ func hasRunningMajority(survey *cluster.Survey, shardID uint32) bool {
 		// A replica in a store that its membership does not name gets no comparison requests, so it may never catch up.
 		replica, isInNamedStore := report.FindReplica(member), survey.Statuses[member.NodeId].GetNode().GetStoreId() == member.StoreId
 		return replica.GetMembership() != nil && (isInNamedStore || replica.CaughtUp) && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
-	})
-}
-
-// chooseSurvivor returns the replica that Raft would elect: the one whose last
-// entry has the highest term, and then the highest index. Among equal logs it prefers an intact replica.
-// With hasBackup it omits damaged replicas, whose copy would fail. The result is zero if no replica remains.
-func chooseSurvivor(report *planner.ShardReport, hasBackup bool) planner.Replica {
-	current := slices.DeleteFunc(slices.Clone(report.Replicas), func(replica planner.Replica) bool {
-		// The terms of a replica that an earlier recovery replaced are not comparable.
-		isReplaced := replica.Status.Membership.GetVersion()+planner.RecoveryGap <= report.Membership.GetVersion()
-		return isReplaced || replica.Status.Membership == nil || hasBackup && replica.Status.Damage != ""
-	})
-	if len(current) == 0 {
-		return planner.Replica{}
-	}
-	return slices.MaxFunc(current, func(a, b planner.Replica) int {
-		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex),
-			cmp.Compare(len(b.Status.Damage), len(a.Status.Damage)))
 	})
 }
 
@@ -289,7 +279,11 @@ func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
 }
 
 // executePlan fences the lost stores, and replaces the planned shards.
-func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, scratch Directory, onProgress cluster.ProgressFunc) error {
+func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, directory Directory, onProgress cluster.ProgressFunc) error {
+	scratch, err := newScratchSpace(directory, r.Shards)
+	if err != nil {
+		return err
+	}
 	if err := r.fenceLostStores(ctx, client); err != nil {
 		return fmt.Errorf("fence the lost stores: %w", err)
 	}
@@ -299,7 +293,13 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, scra
 		shards[shard.ShardID], shardIDs = shard, append(shardIDs, shard.ShardID)
 	}
 	defer client.RequestRepair(ctx)
-	getNodeIDs := func(shardID uint32) []uint32 { return shards[shardID].NodeIDs }
+	getNodeIDs := func(shardID uint32) []uint32 {
+		shard := shards[shardID]
+		if shard.source.isFenced {
+			return append([]uint32{shard.SourceNodeID}, shard.NodeIDs...)
+		}
+		return shard.NodeIDs
+	}
 	return cluster.ForEachShard(ctx, shardIDs, getNodeIDs, installsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
 		if err := r.recoverShard(ctx, client, shards[shardID], scratch); err != nil {
 			return fmt.Errorf("recover shard %d: %w", shardID, err)
@@ -308,15 +308,22 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, scra
 	})
 }
 
-func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, shard ShardRecovery, source Directory) error {
+func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, shard ShardRecovery, scratch *scratchSpace) error {
+	source := scratch.directory
 	switch shard.Source {
 	case SourceBackup:
 		source = *r.backup
-	case SourceReplica:
-		request := &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true, Condition: r.newCondition(shard.SourceNodeID, shard)}
+	case SourceReplica, SourceFencedReplica:
+		releaseFile, err := scratch.reserveFile(ctx, shard)
+		if err != nil {
+			return err
+		}
+		defer releaseFile()
+		condition := &nodev1.RecoveryCondition{RecoveryId: r.recoveryID, Replicas: map[uint32]*nodev1.ReplicaPosition{shard.ShardID: shard.source.Status.GetPosition()}}
+		request := &nodev1.ShardRequest{ShardId: shard.ShardID, Local: true, Condition: condition}
 		var progress transferProgress
 		if err := cluster.Retry(ctx, func() error {
-			_, err := copyShard(ctx, client, r.survey.GetAddress(shard.SourceNodeID), request, source, &progress)
+			_, err := copyShard(ctx, client, shard.source.address, request, source, &progress)
 			if status.Code(err) == codes.DataLoss {
 				return retry.MarkPermanent(fmt.Errorf("the replica on node %d is damaged: %w; plan again with --backup to discard it", shard.SourceNodeID, err))
 			}
@@ -324,7 +331,6 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 		}); err != nil {
 			return err
 		}
-		defer func() { _ = source.FS.Remove(source.getShardPath(shard.ShardID)) }()
 	}
 	conditions := make(map[uint32]*nodev1.RecoveryCondition)
 	for _, nodeID := range shard.NodeIDs {

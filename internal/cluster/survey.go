@@ -90,14 +90,18 @@ type statusFunc func(ctx context.Context, address string, omitReplicas bool) (*n
 
 func takeSurvey(ctx context.Context, connections *Connections, topology *nodev1.Topology, getStatus statusFunc) *Survey {
 	survey := pollTopology(ctx, topology, getStatus)
-	newest, version := "", topology.Version
+	// A fenced node may have the newest version, and yet be refused as an endpoint.
+	var newest []string
+	version := topology.Version
 	for _, descriptor := range topology.Nodes {
 		if nodeStatus := survey.Statuses[descriptor.Id]; nodeStatus.GetTopologyVersion() > version {
-			newest, version = descriptor.ClientAddress, nodeStatus.TopologyVersion
+			newest, version = []string{descriptor.ClientAddress}, nodeStatus.TopologyVersion
+		} else if len(newest) > 0 && nodeStatus.GetTopologyVersion() == version {
+			newest = append(newest, descriptor.ClientAddress)
 		}
 	}
-	if newest != "" {
-		if newer, err := FetchTopology(ctx, connections, []string{newest}); err == nil {
+	if len(newest) > 0 {
+		if newer, err := FetchTopology(ctx, connections, newest); err == nil {
 			return pollTopology(ctx, newer, getStatus)
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	topologyName = "topology"
 	// damagedName holds the reason for which the store must never run again.
 	damagedName = "damaged"
+	// formerNodesName holds the nodes of the last topology with which a fenced store has served.
+	formerNodesName = "former-nodes"
 	// discardName exists while a store is being created or erased. A start that
 	// finds it deletes the store, which makes both steps atomic.
 	discardName = "discard"
@@ -107,7 +109,7 @@ func (d directory) eraseStore() error {
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
 		return err
 	}
-	if err := d.removeFiles(identityName, topologyName, damagedName); err != nil {
+	if err := d.removeFiles(identityName, topologyName, damagedName, formerNodesName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)

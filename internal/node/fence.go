@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -29,23 +28,12 @@ type topologyQueries struct {
 	retrying sync.Map
 }
 
-// checkStoreIsCurrent returns an error if a topology that is at least as new as
-// the store's own excludes the store.
-func checkStoreIsCurrent(topology *nodev1.Topology, identity *nodev1.Identity) error {
-	own := findDescriptor(topology, identity.NodeId)
-	switch {
-	// A node ID that is not assigned yet was assigned by the lost metadata group.
-	case slices.Contains(topology.LostStoreIds, identity.StoreId) || identity.NodeId >= topology.NextNodeId && own == nil:
-		return fmt.Errorf("store %016x of node %d was declared lost by a recovery", identity.StoreId, identity.NodeId)
-	case own != nil && !own.HasStore(identity.StoreId):
-		return fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", identity.StoreId, own.Id, own.StoreId)
-	}
-	return nil
-}
-
 // checkFenceAfterPause treats the end of a pause like a start. Nodes that were paused together
 // still have their connections to each other, and would serve before any of them met a survivor.
 func (w *worker) checkFenceAfterPause() {
+	if w.store.isFenced {
+		return
+	}
 	w.store.queryAllTopologies()
 	for _, hosted := range w.replicas {
 		if hosted.IsActive() {
@@ -66,7 +54,10 @@ func (s *store) queryAllTopologies() {
 }
 
 // hasQueriedTopologies reports whether every node was asked or found unreachable.
-func (s *store) hasQueriedTopologies() bool { return s.topologyQueries.unattemptedCount.Load() == 0 }
+// It is false for a fenced store, whose replicas therefore never activate.
+func (s *store) hasQueriedTopologies() bool {
+	return !s.isFenced && s.topologyQueries.unattemptedCount.Load() == 0
+}
 
 // queryTopology asks a node in the background until it answers or leaves the cluster.
 func (s *store) queryTopology(nodeID uint32) {

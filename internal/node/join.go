@@ -120,8 +120,10 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	case topology.Version <= previous.Version:
 		return nil
 	}
-	if err := checkStoreIsCurrent(topology, s.identity); err != nil {
-		s.reportDamage(err)
+	if err := topology.CheckStoreIsCurrent(s.identity.NodeId, s.identity.StoreId); err != nil {
+		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
+			return n.storeFence(topology)
+		}
 		return nil
 	}
 	if err := n.directory.writeTopology(topology); err != nil {
@@ -151,6 +153,7 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 				consensus.ErrRefused, request.StoreId, current.identity.StoreId, current.state)
 		}
 		n.config.Logger.Info("erasing the damaged store")
+		current.fenced.close()
 		// Without its log the store cannot run again, and the marker gets room on a full disk.
 		if err := n.directory.clearSubdirectory(LogName); err != nil {
 			return err

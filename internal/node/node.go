@@ -32,6 +32,8 @@ type phase struct {
 	// store is not nil while the node is active or stopping.
 	store   *store
 	problem string
+	// fenced is nil unless the node is damaged, and a recovery can read its store.
+	fenced *fencedStore
 	// isStoreIDFromDisk is set if an empty node has read its store ID from a prepared join.
 	isStoreIDFromDisk bool
 }
@@ -136,7 +138,9 @@ func (n *Node) runDirectory(ctx context.Context) error {
 				n.config.Logger.Error("cannot record the damage", "error", markError)
 			}
 		}
-		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: err.Error()})
+		fenced := n.openFencedStore(identity)
+		defer fenced.close()
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: err.Error(), fenced: fenced})
 	case err != nil || ctx.Err() != nil:
 		return err
 	default:
@@ -167,6 +171,9 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	n.topology.Store(topology)
 	if err := n.directory.checkDamage(); err != nil {
 		return err
+	}
+	if topology.FencesStore(identity.NodeId, identity.StoreId) {
+		return fmt.Errorf("%w: %w", topology.CheckStoreIsCurrent(identity.NodeId, identity.StoreId), disk.ErrCorrupt)
 	}
 	if err := n.directory.checkSubdirectories(); err != nil {
 		return err

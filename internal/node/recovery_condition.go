@@ -23,6 +23,8 @@ type recoveryGuard struct {
 	// recoveryID changes only while all of stepSlots are held.
 	recoveryID atomic.Uint64
 	stepSlots  *semaphore.Weighted
+	// largestShardBytes is measured when a recovery begins, because that may read tables.
+	largestShardBytes atomic.Uint64
 	// fenceLock orders a fence and the topology queries of other stores, and guards returnedStoreIDs.
 	fenceLock *semaphore.Weighted
 	// returnedStoreIDs holds the topology's stores that have queried this one since the recovery began.
@@ -106,6 +108,7 @@ func (v *service) BeginRecovery(ctx context.Context, request *nodev1.BeginRecove
 		if request.StoreId != s.identity.StoreId {
 			return nil, fmt.Errorf("%w: store ID %016x, expected %016x", errConditionFailed, s.identity.StoreId, request.StoreId)
 		}
+		s.snapshots.recovery.largestShardBytes.Store(s.engine.GetLargestRawShardSize())
 		return &nodev1.Empty{}, s.snapshots.recovery.beginRecovery(ctx, request.RecoveryId)
 	})
 }

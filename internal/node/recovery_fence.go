@@ -39,13 +39,23 @@ func (n *Node) FenceStores(ctx context.Context, recoveryID uint64, storeIDs []ui
 	return err
 }
 
+func (v *service) CheckRecoveryTopology(ctx context.Context, request *nodev1.SetRecoveryTopologyRequest) (*nodev1.Empty, error) {
+	// The node's own topology is not newer, so adopting it changes nothing.
+	return v.applyRecoveryTopology(ctx, request, v.node.LoadTopology())
+}
+
 func (v *service) SetRecoveryTopology(ctx context.Context, request *nodev1.SetRecoveryTopologyRequest) (*nodev1.Empty, error) {
+	return v.applyRecoveryTopology(ctx, request, request.Topology)
+}
+
+// applyRecoveryTopology adopts a topology if the node accepts the fence of request.
+func (v *service) applyRecoveryTopology(ctx context.Context, request *nodev1.SetRecoveryTopologyRequest, adopted *nodev1.Topology) (*nodev1.Empty, error) {
 	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if request.Condition == nil {
 			return nil, fmt.Errorf("%w: the request has no condition", consensus.ErrRefused)
 		}
 		return &nodev1.Empty{}, s.fenceStores(ctx, request.Condition, request.Topology.GetLostStoreIds(), func(context.Context) (*nodev1.Topology, error) {
-			return request.Topology, nil
+			return adopted, nil
 		})
 	})
 }

@@ -44,7 +44,11 @@ func convertError(err error) error {
 // context ends, because only that unblocks a job that waits on a gRPC stream.
 func runOnStore[T any](ctx context.Context, n *Node, job func(context.Context, context.CancelCauseFunc, *store) (*T, error)) (*T, error) {
 	current := n.phase.Load()
-	s := current.store
+	return runStoreJob(ctx, current.store, current.state, job)
+}
+
+// runStoreJob is runOnStore for a given store, which may be nil.
+func runStoreJob[T any](ctx context.Context, s *store, state nodev1.NodeStatus_State, job func(context.Context, context.CancelCauseFunc, *store) (*T, error)) (*T, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	var result *T
@@ -56,7 +60,7 @@ func runOnStore[T any](ctx context.Context, n *Node, job func(context.Context, c
 		done <- err
 	})
 	if !started {
-		return nil, status.Errorf(codes.Unavailable, "the node has no open store: its state is %s", current.state)
+		return nil, status.Errorf(codes.Unavailable, "the node has no open store: its state is %s", state)
 	}
 	select {
 	case err := <-done:
@@ -158,7 +162,12 @@ func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node
 }
 
 func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_ReadShardServer) error {
-	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+	current := v.node.phase.Load()
+	source := current.store
+	if source == nil && request.Local {
+		source = current.fenced.getOpenStore()
+	}
+	_, err := runStoreJob(stream.Context(), source, current.state, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err
 		}

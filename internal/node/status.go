@@ -31,7 +31,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion,
 	}
 	if current.store == nil {
-		return status, nil
+		return status, current.fenced.addStatus(ctx, status, includeReplicas)
 	}
 	return runOnStore(ctx, n, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.NodeStatus, error) {
 		if s != current.store {
@@ -48,7 +48,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
-	status.RecoveryId = s.snapshots.recovery.recoveryID.Load()
+	status.RecoveryId, status.LargestShardBytes = s.snapshots.recovery.recoveryID.Load(), s.snapshots.recovery.largestShardBytes.Load()
 	status.TableBytes, status.Load = tables.TableBytes, s.getLoad()
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())

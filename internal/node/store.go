@@ -33,6 +33,8 @@ type store struct {
 	logger     *slog.Logger
 	identity   *nodev1.Identity
 	shardCount uint32
+	// isFenced is set if the store is open only so that a recovery can read it.
+	isFenced bool
 
 	log             *logstore.Store
 	engine          *engine.Engine
@@ -98,6 +100,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor), repairWakeup: make(chan struct{}, 1),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)
 	s.monitor = newMonitor(s)
 	s.space.initialize()
 	for index := range n.config.WorkerCount {
@@ -109,6 +112,12 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.logger.Info("opened the store", "store_id", fmt.Sprintf("%016x", identity.StoreId), "duration", time.Since(startTime))
+	if s.isFenced {
+		for _, w := range s.workers {
+			s.jobs.Go(w.run)
+		}
+		return s, nil
+	}
 
 	s.startClientLoops()
 	s.requireTimeSources()

@@ -1,6 +1,9 @@
 package nodev1
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // FindValidReplicas returns a shard's entry in ValidReplicas, or nil.
 func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
@@ -14,4 +17,23 @@ func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
 func (x *Topology) IsRevoked(shardID uint32, replicaID uint64) bool {
 	valid := x.FindValidReplicas(shardID)
 	return replicaID < valid.GetNextReplicaId() && !slices.Contains(valid.ReplicaIds, replicaID)
+}
+
+// CheckStoreIsCurrent returns an error if the topology, which is at least as new as a store's own, excludes that store.
+func (x *Topology) CheckStoreIsCurrent(nodeID uint32, storeID uint64) error {
+	index := slices.IndexFunc(x.Nodes, func(descriptor *NodeDescriptor) bool { return descriptor.Id == nodeID })
+	switch {
+	// A node ID that is not assigned yet was assigned by the lost metadata group.
+	case slices.Contains(x.LostStoreIds, storeID) || nodeID >= x.NextNodeId && index < 0:
+		return fmt.Errorf("store %016x of node %d was declared lost by a recovery", storeID, nodeID)
+	case index >= 0 && !x.Nodes[index].HasStore(storeID):
+		return fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", storeID, nodeID, x.Nodes[index].StoreId)
+	}
+	return nil
+}
+
+// FencesStore reports whether a recovery may be the reason for which CheckStoreIsCurrent fails. The topology
+// of a recovery lacks the stores that the lost metadata group has added since. It is false for a nil topology.
+func (x *Topology) FencesStore(nodeID uint32, storeID uint64) bool {
+	return len(x.GetLostStoreIds()) > 0 && x.CheckStoreIsCurrent(nodeID, storeID) != nil
 }

@@ -1,0 +1,39 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// scratchSpace limits the concurrent copies to those that fit in a directory.
+type scratchSpace struct {
+	directory Directory
+	reserved  *semaphore.Weighted
+}
+
+// newScratchSpace fails if one of the shards does not fit, even alone.
+func newScratchSpace(directory Directory, shards []ShardRecovery) (*scratchSpace, error) {
+	usage, err := directory.FS.GetDiskUsage(directory.Path)
+	if err != nil {
+		return nil, fmt.Errorf("measure the free space of %s: %w", directory.Path, err)
+	}
+	for _, shard := range shards {
+		if shard.source.sizeBytes > usage.AvailBytes {
+			return nil, fmt.Errorf("the copy of shard %d may take %d bytes, but %s has %d free; nothing was changed: set TMPDIR to a larger file system",
+				shard.ShardID, shard.source.sizeBytes, directory.Path, usage.AvailBytes)
+		}
+	}
+	return &scratchSpace{directory, semaphore.NewWeighted(int64(min(usage.AvailBytes, math.MaxInt64)))}, nil
+}
+
+// reserveFile waits for room for a shard's file. releaseFile deletes that file.
+func (s *scratchSpace) reserveFile(ctx context.Context, shard ShardRecovery) (releaseFile func(), err error) {
+	size := int64(shard.source.sizeBytes)
+	return func() {
+		_ = s.directory.FS.Remove(s.directory.getShardPath(shard.ShardID))
+		s.reserved.Release(size)
+	}, s.reserved.Acquire(ctx, size)
+}
