@@ -33,6 +33,7 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 	backupPath := set.String("backup", "", "backup directory, for shards without an intact surviving replica")
 	var options backup.RecoveryOptions
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false, "confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
+	set.BoolVar(&options.AcceptsUnfencedNodes, "accept-unfenced-nodes", false, "in a cluster of format version 1, confirm that no lost node will run release 1.0.0 again")
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.LostNodeIDs, err = parseIDs("node", *lostNodes); err != nil {

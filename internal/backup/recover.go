@@ -25,6 +25,12 @@ var (
 	errNodeStarting   = errors.New("is starting")
 )
 
+// fenceFormatVersion identifies the first release whose lost stores ask for the fence.
+const fenceFormatVersion = 2
+
+var errReleaseIgnoresFence = errors.New("the cluster has format version 1, so the lost nodes may run release 1.0.0, which cannot be fenced and would " +
+	"answer with old data; nothing was changed: make sure that they cannot run until they are erased or upgraded, and add --accept-unfenced-nodes")
+
 // Source is where a recovered shard's data comes from.
 type Source string
 
@@ -76,6 +82,8 @@ type RecoveryOptions struct {
 	Backup *Directory
 	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
 	AcceptsUnidentifiedBackup bool
+	// AcceptsUnfencedNodes confirms that no lost node will run again with a release of format version 1, which ignores the fence.
+	AcceptsUnfencedNodes bool
 }
 
 // PlanRecovery finds the shards without a majority of running voters. It changes
@@ -90,6 +98,9 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, options RecoveryO
 func Recover(ctx context.Context, client *cluster.Client, options RecoveryOptions, scratch Directory, onProgress cluster.ProgressFunc) (*Recovery, error) {
 	var recoveryID uint64
 	recovery, err := waitForPlan(ctx, client, options, func(planned *Recovery) error {
+		if len(options.LostNodeIDs) > 0 && format.GetVersion(planned.survey.Topology) < fenceFormatVersion && !options.AcceptsUnfencedNodes {
+			return retry.MarkPermanent(errReleaseIgnoresFence)
+		}
 		if err := planned.survey.stopUnfencedStores(ctx, client); err != nil {
 			return err
 		}

@@ -31,7 +31,12 @@ func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceSt
 	return s.GetPlan(ctx, &adminv1.GetPlanRequest{})
 }
 
-// AddLostStores adds to the topology's set of lost stores.
+// AddLostStores adds to the topology's sets of lost stores and of their addresses.
 func AddLostStores(topology *nodev1.Topology, storeIDs []uint64) {
+	for _, descriptor := range topology.Nodes {
+		if slices.Contains(storeIDs, descriptor.StoreId) && !slices.Contains(topology.LostAddresses, descriptor.ClientAddress) {
+			topology.LostAddresses = append(topology.LostAddresses, descriptor.ClientAddress)
+		}
+	}
 	topology.LostStoreIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(topology.LostStoreIds, storeIDs))))
 }

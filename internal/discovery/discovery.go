@@ -49,9 +49,10 @@ func (f Finder) WaitForCluster(ctx context.Context, endpoints []string) (routing
 
 // FindCluster makes one attempt. It returns the routing of the endpoints' cluster, and fails if they belong
 // to several. Otherwise each start of a caller could choose another cluster, and a
-// repeated write would be applied in each.
+// repeated write would be applied in each. It returns the highest version, because nodes that a
+// recovery has declared lost are ready with a lower one until they learn of it.
 func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.Routing, error) {
-	if f.ClusterID != 0 || len(endpoints) == 1 {
+	if len(endpoints) == 1 {
 		return f.FetchRouting(ctx, endpoints, 0)
 	}
 	var group sync.WaitGroup
@@ -78,9 +79,17 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 		}
 		isComplete := true
 		for index, endpoint := range endpoints {
-			answer := waitForAnswer(answers[index], getAnswerDeadline(ctx, startTime, routing, endpoint))
+			answer := waitForAnswer(answers[index], f.getAnswerDeadline(ctx, startTime, routing, endpoint))
 			if answer != nil && answer.ClusterId != routing.ClusterId {
 				return nil, retry.MarkPermanent(fmt.Errorf("%w: %s to %s, and another to %s", ErrDifferentClusters, endpoint, formatCluster(answer), formatCluster(routing)))
+			}
+			if answer.GetVersion() > routing.Version {
+				newer, err := f.FetchRouting(ctx, []string{endpoint}, 0)
+				if err != nil {
+					return nil, err
+				} else if newer.ClusterId == routing.ClusterId {
+					routing = newer
+				}
 			}
 			isComplete = isComplete && answer != nil
 		}
@@ -96,9 +105,9 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 
 // getAnswerDeadline is early for the address of one of routing's nodes, because its
 // silence usually is that node's failure. It leaves the caller half of its time.
-func getAnswerDeadline(ctx context.Context, startTime time.Time, routing *onelogv1.Routing, endpoint string) time.Time {
+func (f Finder) getAnswerDeadline(ctx context.Context, startTime time.Time, routing *onelogv1.Routing, endpoint string) time.Time {
 	timeout := unlistedTimeout
-	if slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == endpoint }) {
+	if f.ClusterID != 0 || slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == endpoint }) {
 		timeout = hedgeDelay
 	}
 	if deadline, found := ctx.Deadline(); found {

@@ -125,6 +125,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.queryAllTopologies()
 	s.transport.Start()
 	s.startJob(s.confirmAddress)
+	s.startJob(s.pollTopologies)
 	s.startJob(s.monitor.run)
 	s.startJob(s.monitorSpace)
 	s.startJob(s.runRepairs)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -78,11 +79,16 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
 		TracksImports: tracksImports(topology), ChecksRetryDeadlines: format.GetVersion(topology) >= 3,
 	}
+	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
+	isLost := make(map[uint32]bool)
 	for _, descriptor := range topology.Nodes {
-		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
+		if isLost[descriptor.Id] = slices.Contains(topology.LostStoreIds, descriptor.StoreId); !isLost[descriptor.Id] {
+			routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
+		}
 	}
 	for _, placement := range topology.Shards[1:] {
-		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: placement.NodeIds})
+		nodeIDs := slices.DeleteFunc(slices.Clone(placement.NodeIds), func(nodeID uint32) bool { return isLost[nodeID] })
+		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: nodeIDs})
 	}
 	return routing
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -24,8 +25,10 @@ func (s *simulation) interruptRecovery(method string, recipients, lost []*simNod
 func (s *simulation) waitUntilFenced(timeout time.Duration, machines ...*simNode) {
 	s.waitUntil(timeout, "the lost stores to be fenced", func() error {
 		for _, machine := range machines {
-			if status := machine.requireStatus(); status.State != nodev1.NodeStatus_STATE_DAMAGED {
-				return fmt.Errorf("%s has state %v", machine.host, status.State)
+			// The monitor must not compare the terms of a lost store with those of a recovered shard.
+			status, err := machine.getService().GetStatus(s.ctx, &nodev1.GetStatusRequest{OmitReplicas: true})
+			if status.GetState() != nodev1.NodeStatus_STATE_DAMAGED {
+				return errors.Join(fmt.Errorf("%s has state %v", machine.host, status.GetState()), err)
 			}
 		}
 		return nil
