@@ -79,8 +79,11 @@ func TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption(t *testing.T) {
 				if test.method == nodev1.Node_ReadShard_FullMethodName {
 					recipients = survivors
 				}
+				// Otherwise one survivor would get the fence from the other.
+				s.fabric.Partition(getHosts(survivors[0]), getHosts(survivors[1]))
 				s.interruptRecovery(test.method, recipients, lost)
 				s.crashNodes(simdisk.ProcessCrash, survivors...)
+				s.healNetwork()
 				serving := lost
 				if !test.isSecondSurvivorDown {
 					serving = s.nodes[1:]
