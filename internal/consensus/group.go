@@ -76,6 +76,8 @@ type Group struct {
 	isApplicable bool
 
 	appliedIndex, appliedTerm uint64
+	// termStarts is immutable: see AppendTermStart.
+	termStarts []*nodev1.TermStart
 	// appliedBytes is the running total of the log bytes that were applied.
 	appliedBytes uint64
 
@@ -118,7 +120,7 @@ func (g *Group) Initialize(config Config, host Host, machine StateMachine, scrat
 		host: host, machine: machine, scratch: scratch, logger: config.Logger,
 		nodeID: config.NodeID, shard: config.Shard, id: config.Applied.ReplicaId,
 		hardState: config.Log.HardState, log: newLogCache(config.Log),
-		appliedIndex: config.Applied.Index, appliedTerm: config.Applied.Term,
+		appliedIndex: config.Applied.Index, appliedTerm: config.Applied.Term, termStarts: config.Applied.TermStarts,
 	}
 	// The logged commit index is written lazily, and may be behind the engine.
 	g.hardState.Commit = max(g.hardState.Commit, g.appliedIndex)
@@ -233,6 +235,7 @@ func (g *Group) NeedsSnapshot(index, term uint64) bool {
 // ExportPosition sets the fields of applied that describe the replica at its applied index.
 func (g *Group) ExportPosition(applied *nodev1.AppliedState) {
 	applied.Index, applied.Term, applied.Membership, applied.ReplicaId = g.appliedIndex, g.appliedTerm, g.membership, g.id
+	applied.TermStarts = g.termStarts
 }
 
 // GetStatus returns the fields of the status that the replica knows.

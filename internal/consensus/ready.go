@@ -110,6 +110,9 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 
 // applyEntry serves both recovery, when the library is not yet running, and normal operation.
 func (g *Group) applyEntry(index, term uint64, entryType raftpb.EntryType, data []byte) (err error) {
+	if term > g.appliedTerm {
+		g.termStarts = AppendTermStart(g.termStarts, index, term)
+	}
 	g.appliedIndex, g.appliedTerm = index, term
 	g.appliedBytes += uint64(len(data))
 	if entryType != raftpb.EntryNormal {

@@ -119,10 +119,11 @@ func (t *logTail) readFlushRequest(flushed *nodev1.AppliedState) (request engine
 	}
 	next := state.Export()
 	next.Index, next.Term, next.Membership, next.ReplicaId = position.Index, position.Term, position.Membership, position.ReplicaId
+	next.TermStarts = position.TermStarts
 	return engine.FlushRequest{Span: keyspace.GetSpan(shard, t.store.shardCount), Table: state.FreezeMemtable(), State: next}, err
 }
 
-// applyBatch applies an encoded EntryBatch to state, and to the index, term and membership of position.
+// applyBatch applies an encoded EntryBatch to state, and to the index, terms and membership of position.
 func applyBatch(message []byte, state *kv.State, position *nodev1.AppliedState) error {
 	batch := &nodev1.EntryBatch{}
 	if err := batch.UnmarshalVTUnsafe(message); err != nil {
@@ -130,6 +131,9 @@ func applyBatch(message []byte, state *kv.State, position *nodev1.AppliedState) 
 	}
 	entries, err := snapshot.DecodeEntries(batch, position.Index+1)
 	for _, entry := range entries {
+		if entry.GetTerm() > position.Term {
+			position.TermStarts = consensus.AppendTermStart(position.TermStarts, entry.GetIndex(), entry.GetTerm())
+		}
 		if position.Index, position.Term = entry.GetIndex(), entry.GetTerm(); entry.GetType() != raftpb.EntryNormal {
 			_, position.Membership, err = consensus.DecodeMembershipChange(entry.Data)
 		} else if len(entry.Data) > 0 {

@@ -97,7 +97,10 @@ func (w *worker) decideSnapshot(target *nodev1.SnapshotTarget, state *nodev1.App
 		return nil, fmt.Errorf("%w: the snapshot of shard %d is not for replica %d on this store", consensus.ErrRefused, shard, target.ReplicaId)
 	case hosted != nil && hosted.GetID() == target.ReplicaId:
 		// Processing brings the replica's view of its log up to date.
-		if hosted.Process(); !hosted.NeedsSnapshot(state.Index, state.Term) {
+		if hosted.Process(); hosted.DetectSnapshotDivergence(state) {
+			w.markDirty(hosted)
+			return nil, fmt.Errorf("%w: replica %d of shard %d has committed other entries than the snapshot", consensus.ErrRefused, target.ReplicaId, shard)
+		} else if !hosted.NeedsSnapshot(state.Index, state.Term) {
 			return nil, nil
 		}
 	case target.ReplicaId <= w.getHighestReplicaID(shard):

@@ -18,4 +18,9 @@ var identityMutations = []mutation{
 		replacements: []replacement{{"internal/cluster/planner/adoption.go", "next.IsAddressReused = true", "next.IsAddressReused = false"}},
 		tests:        []testName{namePlannerTest("TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun")},
 	},
+	{
+		name:         "snapshot_overwrites_diverged_replica",
+		replacements: []replacement{{"internal/node/replace.go", "hosted.DetectSnapshotDivergence(state)", "false"}},
+		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},
+	},
 }

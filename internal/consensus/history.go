@@ -1,0 +1,40 @@
+package consensus
+
+import (
+	"slices"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// A snapshot replaces the entries by which an append would reveal a divergence. So the applied state
+// lists the first entries of some terms. Any subset of them is valid, so replicas need not agree on it.
+
+// maxTermStartCount bounds AppliedState.TermStarts.
+const maxTermStartCount = 16
+
+// AppendTermStart returns starts with the first entry of a later term, and does not modify starts. At the bound it
+// drops the oldest one that does not follow TrustDisk, because a replica with the other history may return at any time.
+func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.TermStart {
+	starts = append(slices.Clip(starts), &nodev1.TermStart{Index: index, Term: term})
+	if len(starts) <= maxTermStartCount {
+		return starts
+	}
+	previousTerm := uint64(0)
+	dropped := max(0, slices.IndexFunc(starts[:maxTermStartCount], func(start *nodev1.TermStart) bool {
+		gap := start.Term - previousTerm
+		previousTerm = start.Term
+		return gap < trustedTermGap/2
+	}))
+	return slices.Delete(starts, dropped, dropped+1)
+}
+
+// DetectSnapshotDivergence stops the replica, and returns true, if its committed entries contradict the history of a snapshot.
+func (g *Group) DetectSnapshotDivergence(state *nodev1.AppliedState) bool {
+	commitIndex := g.hardState.Commit
+	commitTerm := g.log.getTerm(commitIndex)
+	// Within one history, exactly the entries from a term's start on have at least that term.
+	if slices.ContainsFunc(state.TermStarts, func(start *nodev1.TermStart) bool { return (commitIndex >= start.Index) != (commitTerm >= start.Term) }) {
+		g.declareDivergence(state.Term)
+	}
+	return g.divergence.cause != ""
+}

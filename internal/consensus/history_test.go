@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func TestAppendTermStart_KeepsTheTermAfterTrustDiskThroughManyElections(t *testing.T) {
+	first := AppendTermStart(AppendTermStart(nil, 2, 2), 10, 3+trustedTermGap)
+	starts := first
+	for offset := range uint64(10 * maxTermStartCount) {
+		starts = AppendTermStart(starts, 11+offset, 4+trustedTermGap+offset)
+	}
+	require.Len(t, starts, maxTermStartCount)
+	require.Same(t, first[1], starts[0])
+	require.EqualValues(t, 10+10*maxTermStartCount, starts[maxTermStartCount-1].Index)
+	require.EqualValues(t, 2, first[0].Index)
+}
+
+func TestDetectSnapshotDivergence_ComparesTheLastCommittedEntryWithEachTermStart(t *testing.T) {
+	for _, test := range []struct {
+		indexOffset, termOffset uint64
+		isExpected              bool
+	}{{0, 0, false}, {1, 1, false}, {0, 1, true}, {1, 0, true}} {
+		r := newLedGroupOfFive(t).hosts[2].replica
+		index := r.hardState.Commit
+		start := &nodev1.TermStart{Index: index + test.indexOffset, Term: r.log.getTerm(index) + test.termOffset}
+		state := &nodev1.AppliedState{Index: start.Index + 100, Term: start.Term, TermStarts: []*nodev1.TermStart{start}}
+		require.Equal(t, test.isExpected, r.DetectSnapshotDivergence(state), "%+v", test)
+		require.Equal(t, !test.isExpected, r.IsActive())
+	}
+}
