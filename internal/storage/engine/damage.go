@@ -123,6 +123,7 @@ func (e *Engine) refreshDamage() {
 			e.removeUnreadableKeys(tables[name], nil)
 		}
 	}
+	e.describeUnreadableTables(descriptions)
 
 	e.mutex.Lock()
 	for _, name := range obsoleteNames {

@@ -92,6 +92,7 @@ type Engine struct {
 	// previousTables is the state before the ingestion in progress, if any.
 	previousTables *pebble.Iterator
 	damage         damageState
+	unreadable     unreadableTables
 	stats          Stats
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
@@ -115,6 +116,7 @@ func Open(options Options) (*Engine, error) {
 	e.refreshDamage()
 	e.calls.Go(e.runMaintenance)
 	e.calls.Go(e.runDamageTracker)
+	e.calls.Go(e.runRereads)
 	e.calls.Go(e.runFilterBuilder)
 	e.calls.Go(e.runPoolTrimmer)
 	return e, nil
@@ -133,6 +135,7 @@ func newEngine(options Options) *Engine {
 		filterRequests: make(chan *shard),
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
+		unreadable:     unreadableTables{failures: map[string]readFailure{}, wakeup: make(chan struct{}, 1)},
 		damage: damageState{
 			tables: map[string]*shard{}, lostRanges: map[uint32][]keyRange{}, wakeup: make(chan struct{}, 1), lock: make(chan struct{}, 1),
 		},

@@ -46,6 +46,7 @@ func (e *Engine) checkError(err error) error {
 	if err == nil || errors.Is(err, ErrDamaged) {
 		return err
 	}
+	e.recordFailedRead(err)
 	if info := pebble.ExtractDataCorruptionInfo(err); e.recordDamagedTable(info) != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, info.Details)
 	}
