@@ -153,6 +153,7 @@ func serveNode(ctx context.Context, config Config, local *node.Node, clientListe
 	if config.Credentials != nil {
 		tlsConfig = config.Credentials.NewServerConfig()
 		httpListener = tls.NewListener(httpListener, tlsConfig)
+		config.Credentials.SetClusterClock(func() time.Time { return time.UnixMilli(int64(local.GetClusterTime())) })
 		watchCredentials(ctx, group, config)
 	}
 	config.Cluster.Node = local
@@ -197,8 +198,8 @@ func serveNode(ctx context.Context, config Config, local *node.Node, clientListe
 
 func watchCredentials(ctx context.Context, group *errgroup.Group, config Config) {
 	config.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "onelog_certificate_expiry_timestamp_seconds", Help: "When the node's certificate expires, in Unix seconds.",
-	}, func() float64 { return float64(config.Credentials.GetCertificate().NotAfter.Unix()) }))
+		Name: "onelog_certificate_expiry_timestamp_seconds", Help: "When the node's certificate or its CA expires, in Unix seconds.",
+	}, func() float64 { return float64(config.Credentials.GetExpiryTime().Unix()) }))
 	group.Go(func() error {
 		config.Credentials.WatchFiles(ctx, config.Node.Logger)
 		return nil

@@ -33,7 +33,7 @@ func (f Files) LoadClientConfig() (*tls.Config, error) {
 	if !f.IsEnabled() {
 		return nil, nil
 	}
-	loaded, err := f.loadIdentity(nil)
+	loaded, err := f.loadIdentity(nil, time.Now)
 	if err != nil {
 		return nil, err
 	}
@@ -45,10 +45,12 @@ type identity struct {
 	contents    [][]byte
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	// expiryTime is when the certificate or one of its issuers expires.
+	expiryTime time.Time
 }
 
 // loadIdentity returns previous, which may be nil, if no file has changed.
-func (f Files) loadIdentity(previous *identity) (*identity, error) {
+func (f Files) loadIdentity(previous *identity, getTime func() time.Time) (*identity, error) {
 	loaded := &identity{authorities: x509.NewCertPool()}
 	for _, path := range []string{f.CA, f.Certificate, f.Key} {
 		if path == "" {
@@ -68,7 +70,7 @@ func (f Files) loadIdentity(previous *identity) (*identity, error) {
 	}
 	var err error
 	if loaded.certificate, err = tls.X509KeyPair(loaded.contents[1], loaded.contents[2]); err == nil {
-		err = loaded.verifyUsage(x509.ExtKeyUsageClientAuth)
+		loaded.expiryTime, err = loaded.verifyUsage(x509.ExtKeyUsageClientAuth, getTime())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s and CA %s: %w", f.Certificate, f.Key, f.CA, err)
@@ -76,12 +78,17 @@ func (f Files) loadIdentity(previous *identity) (*identity, error) {
 	return loaded, nil
 }
 
-// verifyUsage checks that the identity's own CA accepts its certificate.
-func (i *identity) verifyUsage(usage x509.ExtKeyUsage) error {
+// verifyUsage checks that the identity's own CA accepts its certificate at now, and returns until when.
+func (i *identity) verifyUsage(usage x509.ExtKeyUsage, now time.Time) (expiryTime time.Time, err error) {
 	intermediates := x509.NewCertPool()
 	intermediates.AppendCertsFromPEM(i.contents[1])
-	_, err := i.certificate.Leaf.Verify(x509.VerifyOptions{Roots: i.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
-	return err
+	chains, err := i.certificate.Leaf.Verify(x509.VerifyOptions{Roots: i.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: now})
+	for _, chain := range chains {
+		if first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(expiryTime) {
+			expiryTime = first.NotAfter
+		}
+	}
+	return expiryTime, err
 }
 
 // newConfig returns a configuration for either side. As a client it accepts only
@@ -113,6 +120,8 @@ func requireNode(state tls.ConnectionState) error {
 type NodeCredentials struct {
 	files   Files
 	current atomic.Pointer[identity]
+	// getClusterTime is nil until SetClusterClock.
+	getClusterTime atomic.Pointer[func() time.Time]
 }
 
 // LoadNodeCredentials loads files, which must hold a node certificate.
@@ -126,11 +135,11 @@ func LoadNodeCredentials(files Files) (*NodeCredentials, error) {
 
 func (c *NodeCredentials) reloadFiles() (hasChanged bool, err error) {
 	previous := c.current.Load()
-	loaded, err := c.files.loadIdentity(previous)
+	loaded, err := c.files.loadIdentity(previous, c.getTime)
 	if err != nil || loaded == previous {
 		return false, err
 	}
-	if !parsePrincipal(loaded.certificate.Leaf).IsNode || loaded.verifyUsage(x509.ExtKeyUsageServerAuth) != nil {
+	if _, err := loaded.verifyUsage(x509.ExtKeyUsageServerAuth, c.getTime()); err != nil || !parsePrincipal(loaded.certificate.Leaf).IsNode {
 		return false, fmt.Errorf("%s is not a node certificate; create one with \"onelog cert node\"", c.files.Certificate)
 	}
 	c.current.Store(loaded)
@@ -174,7 +183,7 @@ func (c *NodeCredentials) NewServerConfig() *tls.Config {
 func (c *NodeCredentials) newListenerConfig(verify func(tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		config := c.current.Load().newConfig()
-		config.VerifyConnection = verify
+		config.VerifyConnection, config.Time = verify, c.getTime
 		return config, nil
 	}}
 }
@@ -207,6 +216,7 @@ func (n nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 		return nil, err
 	}
 	config := n.credentials.current.Load().newConfig()
+	config.Time = n.credentials.getTime
 	// The gRPC port requires the protocol name, and the peer port ignores it.
 	config.ServerName, config.NextProtos = host, []string{"h2"}
 	secured := tls.Client(connection, config)
