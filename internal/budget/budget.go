@@ -27,7 +27,8 @@ const (
 // An account may hold as many bytes as remain free, which is the dynamic
 // threshold of shared switch buffers: one account gets about half, and n busy
 // ones leave about 1/(n+1) to others. A larger request is granted to a light
-// account once half of the budget is free, so at most one exceeds the limit.
+// account once half of the budget is free. What it holds beyond the largest ordinary
+// share is the excess, which takes nothing from others. One request has any at a time.
 //
 // A stalled client is found only after it has held bytes for StallTimeout. So accounts
 // are on probation until they have released probationSize bytes, and those get large
@@ -36,8 +37,8 @@ type Budget struct {
 	limit, probationSize int64
 
 	mutex sync.Mutex
-	// probationUsed is the part of used that accounts on probation hold.
-	used, probationUsed int64
+	// excess is the part of used beyond each account's maximum share, and probationUsed the part that accounts on probation hold.
+	used, excess, probationUsed int64
 	// waiting lists the accounts that have waiters.
 	waiting list.List
 	// servesNewest alternates with each grant. The oldest account cannot starve,
@@ -89,11 +90,20 @@ func (a *Account) exceedsProbationShare(size int64) bool {
 	return a.isOnProbation() && !a.isLight(size) && a.budget.probationUsed >= a.budget.limit/2
 }
 
+func (b *Budget) getExcess(accountSize int64) int64 {
+	return max(accountSize-(b.limit-b.limit/reserveDivisor)/2, 0)
+}
+
+// isDeferred reports whether a request must wait however many bytes are free, so that others may overtake it.
+func (a *Account) isDeferred(size int64) bool {
+	return a.exceedsProbationShare(size) || a.budget.excess > 0 && a.budget.getExcess(a.used+size) > 0
+}
+
 func (a *Account) hasCapacity(size int64) bool {
 	b := a.budget
-	free, reserve := b.limit-b.used, b.limit/reserveDivisor
+	free, reserve := b.limit-b.used+b.excess, b.limit/reserveDivisor
 	switch {
-	case a.exceedsProbationShare(size):
+	case a.isDeferred(size):
 		return false
 	case a.isLight(size):
 		// The factor leaves the last bytes of the reserve to the smallest requests.
@@ -112,6 +122,7 @@ func (a *Account) addUsage(delta int64) {
 	if a.isOnProbation() {
 		a.budget.probationUsed -= a.used
 	}
+	a.budget.excess += a.budget.getExcess(a.used+delta) - a.budget.getExcess(a.used)
 	a.used, a.released = a.used+delta, a.released+max(-delta, 0)
 	if a.budget.used += delta; a.isOnProbation() {
 		a.budget.probationUsed += a.used
@@ -217,7 +228,7 @@ func (a *Account) removeWaiter(w *waiter) {
 
 func (a *Account) getFirstWaiter() *waiter { return a.waiters.Front().Value.(*waiter) }
 
-// findGrantee skips the accounts that their own usage or their probation blocks, and stops at a starved one.
+// findGrantee skips the accounts that their own usage blocks or that are deferred, and stops at a starved one.
 func (b *Budget) findGrantee() *Account {
 	element, advance := b.waiting.Front(), (*list.Element).Next
 	if b.servesNewest {
@@ -233,7 +244,7 @@ func (b *Budget) findGrantee() *Account {
 			if !account.isOnProbation() || account.isLight(0) || !b.hasStarvedAccount(account) {
 				return account
 			}
-		case account.isStarved() && !account.exceedsProbationShare(w.size):
+		case account.isStarved() && !account.isDeferred(w.size):
 			return nil
 		}
 	}

@@ -166,3 +166,17 @@ func TestStallTimer_CountsAPauseOfTheProcessAsOneTick(t *testing.T) {
 		require.Equal(t, StallTimeout*7/8, time.Since(resumeTime))
 	})
 }
+
+func TestAcquire_AdmitsOrdinaryRequestsBesideAHeldAndAWaitingOversizedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(testLimit)
+		require.True(t, b.NewAccount().TryAcquire(2*testLimit))
+		b.NewAccount().AcquireAsync(t.Context(), 2*testLimit, func(err error) { require.Error(t, err) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		busy := b.NewAccount()
+		for _, size := range []int64{2048, 3 * mebibyte, 3 * mebibyte} {
+			require.NoError(t, busy.Acquire(ctx, size))
+		}
+	})
+}

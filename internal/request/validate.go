@@ -35,6 +35,9 @@ const (
 	// MaxSessionLifetime bounds how far Session.expires_at_ms is ahead of cluster time.
 	MaxSessionLifetime = time.Hour
 
+	// maxEncodedSize bounds a whole request, with the fields that its type ignores and unknown ones, which a node would forward.
+	maxEncodedSize = MaxRequestSize + 256<<10
+
 	maxTTLMs = uint64(MaxTTL / time.Millisecond)
 	// maxExpiresAtMs is the end of the year 9999.
 	maxExpiresAtMs = 253402300799999
@@ -55,6 +58,16 @@ func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) 
 
 // ValidateContent is Validate for a request that may still lack its identity.
 func ValidateContent(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
+	if slot, failure = validateFields(request); failure != nil {
+		return slot, failure
+	}
+	if size := request.SizeVT(); size > maxEncodedSize {
+		return 0, NewTooLargeError("encoded request size in bytes", size, maxEncodedSize)
+	}
+	return slot, nil
+}
+
+func validateFields(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
 	if request.GetProbeShardId() != 0 {
 		return 0, NewInvalidError("probe_shard_id applies only to a stream")
 	}

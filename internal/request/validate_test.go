@@ -85,3 +85,14 @@ func TestConvertDuration_RoundsUpWithoutOverflow(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestValidate_BoundsIgnoredAndUnknownFields(t *testing.T) {
+	padding := make([]byte, 2*request.MaxRequestSize)
+	ignored := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Get, Key: []byte("key")}}, Idempotency: &onelogv1.Idempotency{Key: padding}}
+	unknown := &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte("{a}")}}
+	unknown.Scan.ProtoReflect().SetUnknown(padding)
+	for _, message := range []*onelogv1.Request{ignored, unknown} {
+		_, failure := request.Validate(message)
+		require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, failure.GetCode())
+	}
+}
