@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 )
@@ -24,6 +25,8 @@ type activation struct {
 	floor       logEnd
 	// comparison is not nil while answers are missing.
 	comparison *comparison
+	// tailLoss is the log's at the replica's start.
+	tailLoss logstore.TailLoss
 	// witnessNodeIDs have sent a voter's messages while this replica was inactive.
 	witnessNodeIDs []uint32
 }

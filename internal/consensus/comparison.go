@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -50,6 +51,7 @@ type answer struct {
 	term     uint64
 	end      logEnd
 	isLeader bool
+	tailLoss logstore.TailLoss
 }
 
 func (g *Group) startComparison(fenceTerm uint64) {
@@ -91,7 +93,7 @@ func (c *comparison) mergeMemberships(listed []*nodev1.Membership) {
 
 // countAnswers returns the other voters of a membership that have not answered,
 // and how many more answers it needs. The replica counts as a voter even if the
-// membership lacks its promotion.
+// membership lacks its promotion. The answer of a voter that is no witness does not count.
 func (g *Group) countAnswers(membership *nodev1.Membership) (silent []*nodev1.Member, missingCount int) {
 	otherCount := 0
 	for _, voter := range membership.Members {
@@ -103,7 +105,8 @@ func (g *Group) countAnswers(membership *nodev1.Membership) (silent []*nodev1.Me
 		}
 	}
 	// A majority has (otherCount+1)/2 other voters, and not all of them may be silent.
-	return silent, min(max(len(silent)-(otherCount+1)/2+1, 0), len(silent))
+	unknownCount := len(silent) + len(g.listNonWitnesses(membership, len(silent) == 0))
+	return silent, min(max(unknownCount-(otherCount+1)/2+1, 0), unknownCount)
 }
 
 // advanceComparison sends the requests that are due, and ends a comparison that has its answers.
@@ -113,13 +116,13 @@ func (g *Group) advanceComparison() {
 	for _, membership := range c.memberships {
 		silent, missingCount := g.countAnswers(membership)
 		hasEnough, hasAll = hasEnough && missingCount == 0, hasAll && len(silent) == 0
-		for _, voter := range silent {
+		for _, voter := range slices.Concat(silent, g.listNonWitnesses(membership, len(silent) == 0)) {
 			g.requestAnswer(voter)
 		}
 	}
 	highest := c.findHighestAnswer()
 	switch {
-	case !hasEnough:
+	case !hasEnough || g.hasLostOnlyCopy():
 	case hasAll || highest.isLeader || c.fenceTerm != 0:
 		g.finishComparison()
 	case c.ticks >= retryTicks:
@@ -222,9 +225,10 @@ func (g *Group) answerComparison(link Link, m *wire.Message) {
 	// This append makes the caller's boot durable here before the answer. A marker that
 	// the caller left on another machine then meets a witness in every majority.
 	g.host.AppendLog(g.shard, g.hardState, nil)
-	end := g.getLogEnd()
+	end, tailLoss := g.describeLogEnd()
 	response := wire.Message{
 		Kind: wire.KindCompareResponse, To: m.From, Term: g.term, Commit: m.Commit, Index: end.index, LogTerm: end.term, Reject: g.leader != nil,
+		RejectHint: uint64(tailLoss),
 	}
 	for _, membership := range g.listMemberships() {
 		encoded, _ := membership.MarshalVT() // It never returns an error.
@@ -248,7 +252,10 @@ func (g *Group) recordAnswer(link Link, m *wire.Message) {
 		memberships = append(memberships, membership)
 	}
 	c.mergeMemberships(memberships)
-	c.answers[m.From] = answer{nodeID: link.GetNodeID(), term: m.Term, end: logEnd{m.LogTerm, m.Index}, isLeader: m.Reject}
+	c.answers[m.From] = answer{
+		nodeID: link.GetNodeID(), term: m.Term, end: logEnd{m.LogTerm, m.Index}, isLeader: m.Reject,
+		tailLoss: logstore.TailLoss(min(m.RejectHint, uint64(logstore.TailLossCertain))),
+	}
 	g.advanceComparison()
 }
 
@@ -257,6 +264,9 @@ func (g *Group) describeComparison() string {
 	c := g.activation.comparison
 	if c == nil || c.ticks < retryTicks || g.leaderID != 0 {
 		return ""
+	}
+	if g.hasLostOnlyCopy() {
+		return "the log has lost synced frames, which may have had acknowledged writes, and the shard has no other voter"
 	}
 	for _, membership := range c.memberships {
 		if silent, missingCount := g.countAnswers(membership); missingCount > 0 {
@@ -267,7 +277,8 @@ func (g *Group) describeComparison() string {
 				}
 			}
 			slices.Sort(nodeIDs)
-			return fmt.Sprintf("the disk may be old: its comparison needs %d more of the other voters, and nodes %v have not answered", missingCount, nodeIDs)
+			return fmt.Sprintf("the disk may be old: its comparison needs %d more of the other voters, and nodes %v have not answered%s",
+				missingCount, nodeIDs, describeNonWitnesses(g.listNonWitnesses(membership, len(silent) == 0)))
 		}
 	}
 	return ""

@@ -38,6 +38,7 @@ func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log lo
 	s.applyPlacement(hosted)
 	w.applyDamage(hosted)
 	hosted.flush.flushedIndex = applied.Index
+	created.SetTailLoss(s.log.GetTailLoss())
 	if hosted.evidence.isMarked = s.config.Marker.IsCurrent(shardID); hosted.evidence.isMarked {
 		created.AssumeCurrent()
 	}

@@ -129,6 +129,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(s.monitor.run)
 	s.startJob(s.monitorSpace)
 	s.startJob(s.runRepairs)
+	s.startJob(s.clearTailLoss)
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}
@@ -144,6 +145,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 func (s *store) openFiles() (err error) {
 	logOptions := s.config.buildLogOptions(s.node.directory)
 	logOptions.Congestion, logOptions.OnFailure = &s.congestion, s.fail
+	logOptions.SyncedPosition = s.config.Marker.GetPosition()
 	logOptions.OnSync = func(duration time.Duration, payloadBytes int) {
 		s.config.Marker.SetOffset(s.log.GetPosition().Offset)
 		s.node.metrics.observeSync(duration, payloadBytes)

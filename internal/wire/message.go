@@ -30,7 +30,8 @@ const (
 	KindCompare MessageKind = 96 + iota
 	// KindCompareResponse repeats Commit, with the voter's Term, its last entry's
 	// Index and LogTerm, and Reject if it leads. Context has its applied membership
-	// and then those of later entries, each with a length prefix.
+	// and then those of later entries, each with a length prefix. RejectHint is 1 if
+	// the voter may have lost entries that it has acknowledged, and 2 if it has lost synced ones.
 	KindCompareResponse
 	// KindDiverged says that the sender's committed entries contradict a leader's
 	// log, or with Reject, that the recipient's contradict the sender's log.

@@ -16,4 +16,19 @@ var storageMutations = []mutation{
 		replacements: []replacement{{"internal/storage/engine/salvage.go", "return newer.mayHideKey(key)", "return false"}},
 		tests:        salvageTests,
 	},
+	{
+		name:         "damaged_log_is_a_witness",
+		replacements: []replacement{{"internal/consensus/comparison.go", "RejectHint: uint64(tailLoss),", "RejectHint: uint64(tailLoss) * 0,"}},
+		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},
+	},
+	{
+		name:         "tail_loss_ends_with_restart",
+		replacements: []replacement{{"internal/storage/logstore/control.go", "block[len(fields)] = byte(c.tailLoss)", "_ = fields"}},
+		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},
+	},
+	{
+		name:         "marker_reveals_no_lost_frame",
+		replacements: []replacement{{"internal/node/store.go", "logOptions.SyncedPosition = s.config.Marker.GetPosition()", ""}},
+		tests:        []testName{nameSimulationTest("TestDamagedLastFrame_OfTheOnlyReplicaNeedsAnOperator")},
+	},
 }

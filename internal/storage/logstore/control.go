@@ -32,6 +32,8 @@ type control struct {
 	durableFrameNumber uint64
 	// boots have consecutive numbers. Offset is final in all but the last.
 	boots []Position
+	// tailLoss is last, where an earlier release has written a zero and reads nothing.
+	tailLoss TailLoss
 }
 
 // getSalt returns the value that marks the frames and footer of one use of a
@@ -68,6 +70,7 @@ func encodeControl(c *control, generation uint64) []byte {
 		}
 		fields = binary.AppendUvarint(binary.LittleEndian.AppendUint64(fields, boot.BootID), boot.Offset)
 	}
+	block[len(fields)] = byte(c.tailLoss)
 	binary.LittleEndian.PutUint32(block, disk.UpdateChecksum(0, block[4:]))
 	return block
 }
@@ -92,7 +95,8 @@ func decodeControl(block []byte) (c *control, generation uint64, err error) {
 		}
 		c.boots = append(c.boots, Position{BootNumber: bootNumber, BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint()})
 	}
-	if decoder.Err() != nil || len(c.boots) > maxBootCount ||
+	c.tailLoss = TailLoss(decoder.ReadUint8())
+	if decoder.Err() != nil || c.tailLoss > TailLossCertain || len(c.boots) > maxBootCount ||
 		c.firstSequence == 0 || c.firstSequence > max(1, c.sealedSequence) || c.sealedSequence >= max(1, c.lastSequence) {
 		return nil, 0, fmt.Errorf("invalid fields: %w", disk.ErrCorrupt)
 	}

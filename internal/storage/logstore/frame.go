@@ -33,6 +33,8 @@ func putFrameHeader(frame []byte, salt, number uint64, offset int64) {
 	binary.LittleEndian.PutUint32(frame[24:], disk.UpdateChecksum(uint32(offset), frame[:24]))
 }
 
+func hasFrameSalt(header []byte, salt uint64) bool { return binary.LittleEndian.Uint64(header) == salt }
+
 // decodeFrameHeader returns the header at offset in a segment's data, if the
 // segment's current use wrote one there.
 func decodeFrameHeader(data []byte, salt uint64, offset int64) (frameHeader, bool) {
@@ -40,8 +42,7 @@ func decodeFrameHeader(data []byte, salt uint64, offset int64) (frameHeader, boo
 		return frameHeader{}, false
 	}
 	header := data[offset:]
-	if binary.LittleEndian.Uint64(header) != salt ||
-		binary.LittleEndian.Uint32(header[24:]) != disk.UpdateChecksum(uint32(offset), header[:24]) {
+	if !hasFrameSalt(header, salt) || binary.LittleEndian.Uint32(header[24:]) != disk.UpdateChecksum(uint32(offset), header[:24]) {
 		return frameHeader{}, false
 	}
 	return frameHeader{

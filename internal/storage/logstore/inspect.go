@@ -15,7 +15,7 @@ type Report struct {
 	SizeBytes int64               `json:"size_bytes"`
 	Files     []FileReport        `json:"files"`
 	Shards    map[uint32]ShardLog `json:"shards"`
-	// Warnings name what the next start repairs without losing synced data.
+	// Warnings name what the next start repairs or discards.
 	Warnings []string `json:"warnings,omitempty"`
 }
 
@@ -42,8 +42,12 @@ func Inspect(fs disk.FS, path string) (*Report, error) {
 		report.Position = boots[len(boots)-1]
 		report.Position.Offset = r.shardFrameNumber
 	}
-	if r.hasTornFrame {
-		report.Warnings = append(report.Warnings, fmt.Sprintf("final frame %d is torn", r.frameNumber+1))
+	if r.tailLoss == TailLossCertain {
+		return nil, fmt.Errorf("inspect log: final frame %d has a flipped bit: %w", r.frameNumber+1, disk.ErrCorrupt)
+	} else if r.control.tailLoss == TailLossCertain {
+		return nil, fmt.Errorf("inspect log: a start has found synced frames missing, and not every replica has caught up since: %w", disk.ErrCorrupt)
+	} else if r.tailLoss == TailLossPossible {
+		report.Warnings = append(report.Warnings, fmt.Sprintf("final frame %d is torn or damaged", r.frameNumber+1))
 	}
 	if r.control.copyError != nil {
 		report.Warnings = append(report.Warnings, r.control.copyError.Error())

@@ -262,7 +262,7 @@ func (m *maintainer) deleteObsoleteFiles() error {
 }
 
 func (m *maintainer) commitControl() error {
-	if !m.isControlDirty {
+	if !m.isControlDirty && m.control.tailLoss == m.store.GetTailLoss() {
 		return nil
 	}
 	return m.writeControl()
@@ -278,6 +278,7 @@ func (m *maintainer) writeControl() error {
 		}
 	}
 	s.mutex.Unlock()
+	m.control.tailLoss = s.GetTailLoss()
 	if err := m.control.write(m.controlHandle); err != nil {
 		return err
 	}

@@ -31,6 +31,9 @@ type Options struct {
 	Directory string
 	// Create creates the log if it is missing. Otherwise that is disk.ErrCorrupt.
 	Create bool
+	// SyncedPosition is the last position that OnSync has seen before this Open, or the zero value.
+	// If it is of the log's last boot, it decides the TailLoss.
+	SyncedPosition Position
 	// SegmentSize is lowered to an eighth of ReplayBudget, because the age of an
 	// entry is known only to a segment. A large entry extends its segment.
 	SegmentSize int64

@@ -8,7 +8,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
-// recovery rebuilds the index from a log directory. Only repairTail writes.
+// recovery rebuilds the index from a log directory. Only recordTailLoss and repairTail write.
 type recovery struct {
 	logIndex
 	directory directory
@@ -18,8 +18,9 @@ type recovery struct {
 	// obsoletePaths are files that an interrupted operation left behind.
 	obsoletePaths []string
 	// lastFrame is a padded, aligned copy of the last frame, unless that is known to be durable.
-	lastFrame    []byte
-	hasTornFrame bool
+	lastFrame []byte
+	// tailLoss is what the frame after the last intact one shows.
+	tailLoss TailLoss
 }
 
 func recoverLog(d directory) (*recovery, error) {
@@ -118,13 +119,11 @@ func (r *recovery) scanSegment(s *segment, data []byte) (err error) {
 		copy(r.lastFrame, lastFrame)
 	}
 	for offset := s.dataSize; offset < int64(len(data)); offset += disk.BlockSize {
-		if header, found := decodeFrameHeader(data, s.salt, offset); found {
-			if offset != s.dataSize || header.number != r.frameNumber+1 {
-				return fmt.Errorf("frame %d is damaged, but frame %d follows at offset %d", r.frameNumber+1, header.number, offset)
-			}
-			r.hasTornFrame = true
+		if header, found := decodeFrameHeader(data, s.salt, offset); found && (offset != s.dataSize || header.number != r.frameNumber+1) {
+			return fmt.Errorf("frame %d is damaged, but frame %d follows at offset %d", r.frameNumber+1, header.number, offset)
 		}
 	}
+	r.tailLoss = max(r.tailLoss, classifyInvalidFrame(data, s.salt, r.frameNumber+1, s.dataSize))
 	return nil
 }
 

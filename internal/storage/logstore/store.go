@@ -33,7 +33,7 @@ var (
 
 // Store is the log of one node. It is safe for concurrent use.
 type Store struct {
-	flushLag atomic.Uint32
+	flushLag, tailLoss atomic.Uint32
 	// headroom is the unused replay budget: see room.go.
 	headroom  atomic.Int64
 	options   Options
@@ -97,8 +97,8 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.hasTornFrame {
-		options.Logger.Info("discarding torn log frame", "frame", r.frameNumber+1)
+	if err := r.recordTailLoss(options); err != nil {
+		return nil, err
 	}
 	if r.control.copyError != nil {
 		options.Logger.Warn("restoring control block from its copy", "error", r.control.copyError)
@@ -115,6 +115,7 @@ func openStore(options Options) (*Store, error) {
 	}
 	s.queue.wake = make(chan struct{}, 1)
 	s.offset.Store(r.shardFrameNumber)
+	s.tailLoss.Store(uint32(r.control.tailLoss))
 	s.closeOnce = sync.OnceValue(s.shutDown)
 	s.maintainer = newMaintainer(s, r)
 	if err := s.maintainer.initialize(); err != nil {

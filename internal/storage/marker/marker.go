@@ -18,11 +18,15 @@ type Marker struct {
 	currentShards              [keyspace.MaxShardCount/64 + 1]atomic.Uint64
 }
 
+// GetPosition returns the log's position after its last sync.
+func (m *Marker) GetPosition() logstore.Position {
+	return logstore.Position{BootNumber: m.bootNumber.Load(), BootID: m.bootID.Load(), Offset: m.offset.Load()}
+}
+
 // StartBoot moves the marker to a log that has just been opened. It keeps the
 // current shards only if the log's previous boot reached the marker's position.
 func (m *Marker) StartBoot(log *logstore.Store) {
-	previous := logstore.Position{BootNumber: m.bootNumber.Load(), BootID: m.bootID.Load(), Offset: m.offset.Load()}
-	position := log.GetPosition()
+	previous, position := m.GetPosition(), log.GetPosition()
 	if previous.BootNumber+1 != position.BootNumber || !log.ContainsPosition(previous) {
 		m.fillShards(0)
 	}

@@ -1,0 +1,58 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// A replica whose log may have lost its last frames is no witness of what a majority has acknowledged,
+// until its own comparison has ended. See journal/damaged-last-frame.md.
+
+// SetTailLoss gives a new replica the state of the host's log.
+func (g *Group) SetTailLoss(loss logstore.TailLoss) { g.activation.tailLoss = loss }
+
+// describeLogEnd returns the answer to another replica's comparison.
+func (g *Group) describeLogEnd() (logEnd, logstore.TailLoss) {
+	switch a := &g.activation; {
+	case a.tailLoss == logstore.TailLossNone || g.IsDiskCurrent():
+		return g.getLogEnd(), logstore.TailLossNone
+	case a.hasCompared && a.comparison == nil:
+		return a.floor, logstore.TailLossNone
+	default:
+		return g.getLogEnd(), a.tailLoss
+	}
+}
+
+// listNonWitnesses returns the voters whose answers do not count. A power loss can tear a frame on every
+// node, so a possible loss counts as none once all have answered.
+func (g *Group) listNonWitnesses(membership *nodev1.Membership, hasAllAnswers bool) (voters []*nodev1.Member) {
+	for _, voter := range membership.Members {
+		loss := g.activation.comparison.answers[voter.ReplicaId].tailLoss
+		if !voter.Learner && (loss == logstore.TailLossCertain || loss == logstore.TailLossPossible && !hasAllAnswers) {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
+}
+
+// hasLostOnlyCopy reports a certain loss on a shard's only voter, which only an operator can accept.
+func (g *Group) hasLostOnlyCopy() bool {
+	a := &g.activation
+	isOtherVoter := func(m *nodev1.Member) bool { return !m.Learner && m.ReplicaId != g.id }
+	return a.tailLoss == logstore.TailLossCertain && !a.hasCompared && !slices.ContainsFunc(a.comparison.memberships[0].Members, isOtherVoter)
+}
+
+func describeNonWitnesses(voters []*nodev1.Member) string {
+	if len(voters) == 0 {
+		return ""
+	}
+	var nodeIDs []uint32
+	for _, voter := range voters {
+		nodeIDs = append(nodeIDs, voter.NodeId)
+	}
+	slices.Sort(nodeIDs)
+	return fmt.Sprintf("; nodes %v do not count, because the end of their logs is damaged, and may have had acknowledged writes", nodeIDs)
+}

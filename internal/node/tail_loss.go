@@ -1,0 +1,31 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+)
+
+// clearTailLoss waits until every replica has caught up with what the log's lost frames may have acknowledged.
+// A frame has one checksum, so any shard may have had records in them.
+func (s *store) clearTailLoss() {
+	if s.log.GetTailLoss() == logstore.TailLossNone {
+		return
+	}
+	for _, w := range s.workers {
+		for {
+			if isCurrent, _ := callWorker(s.ctx, w, w.hasOnlyCurrentReplicas); isCurrent {
+				break
+			} else if clock.Sleep(s.ctx, consensus.TickInterval) != nil {
+				return
+			}
+		}
+	}
+	s.log.ClearTailLoss()
+}
+
+func (w *worker) hasOnlyCurrentReplicas() (bool, error) {
+	return len(w.unloaded) == 0 && !slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return !hosted.evidence.isMarked }), nil
+}
