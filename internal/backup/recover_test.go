@@ -54,6 +54,7 @@ func TestRecover_RestartsShardsAndMetadataFromSurvivors(t *testing.T) {
 
 	require.NoError(t, c.Restart(2))
 	c.RequireSuccess("node", "set-address", "3", c.StartEmptyNodes(1).Endpoints[0])
+	c.RequireSuccess("node", "replace", "3") // Its data directory has another path.
 	waitForFiveReplicas(c)
 	c.RequireSuccess("verify")
 	require.Equal(t, load.GetCounts(), c.ReadCounts())
