@@ -1424,8 +1424,8 @@ type GetStatusRequest struct {
 	OmitReplicas bool `protobuf:"varint,1,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
 	// Set by a store that asks whether it is fenced. No recovery in progress may fence it afterwards.
 	CallerStoreId uint64 `protobuf:"fixed64,2,opt,name=caller_store_id,json=callerStoreId,proto3" json:"caller_store_id,omitempty"`
-	// The call fails unless the node reaches the caller on a new connection to its registered client address.
-	ProbeCaller   bool `protobuf:"varint,10,opt,name=probe_caller,json=probeCaller,proto3" json:"probe_caller,omitempty"`
+	// If set, the call fails unless a new connection to this node's registered client address reaches the caller.
+	ProbedNodeId  uint32 `protobuf:"varint,10,opt,name=probed_node_id,json=probedNodeId,proto3" json:"probed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,11 +1474,11 @@ func (x *GetStatusRequest) GetCallerStoreId() uint64 {
 	return 0
 }
 
-func (x *GetStatusRequest) GetProbeCaller() bool {
+func (x *GetStatusRequest) GetProbedNodeId() uint32 {
 	if x != nil {
-		return x.ProbeCaller
+		return x.ProbedNodeId
 	}
-	return false
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -3397,12 +3397,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x82\x01\n" +
+	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x85\x01\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
-	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12!\n" +
-	"\fprobe_caller\x18\n" +
-	" \x01(\bR\vprobeCaller\"\x90\a\n" +
+	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12$\n" +
+	"\x0eprobed_node_id\x18\n" +
+	" \x01(\rR\fprobedNodeId\"\x90\a\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +

@@ -434,7 +434,7 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	r := new(GetStatusRequest)
 	r.OmitReplicas = m.OmitReplicas
 	r.CallerStoreId = m.CallerStoreId
-	r.ProbeCaller = m.ProbeCaller
+	r.ProbedNodeId = m.ProbedNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1608,7 +1608,7 @@ func (this *GetStatusRequest) EqualVT(that *GetStatusRequest) bool {
 	if this.CallerStoreId != that.CallerStoreId {
 		return false
 	}
-	if this.ProbeCaller != that.ProbeCaller {
+	if this.ProbedNodeId != that.ProbedNodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3541,13 +3541,8 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ProbeCaller {
-		i--
-		if m.ProbeCaller {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.ProbedNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedNodeId))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -5651,8 +5646,8 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	if m.CallerStoreId != 0 {
 		n += 9
 	}
-	if m.ProbeCaller {
-		n += 2
+	if m.ProbedNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbedNodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9110,9 +9105,9 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCaller", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedNodeId", wireType)
 			}
-			var v int
+			m.ProbedNodeId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9122,12 +9117,11 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ProbedNodeId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ProbeCaller = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16054,9 +16048,9 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProbeCaller", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbedNodeId", wireType)
 			}
-			var v int
+			m.ProbedNodeId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16066,12 +16060,11 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.ProbedNodeId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.ProbeCaller = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
