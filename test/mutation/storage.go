@@ -17,6 +17,11 @@ var storageMutations = []mutation{
 		tests:        salvageTests,
 	},
 	{
+		name:         "excise_ignores_failed_read",
+		replacements: []replacement{{"internal/storage/engine/excise.go", "v2.determineRightTableBounds", "v2.unknown"}},
+		tests:        []testName{{"internal/storage/engine", "TestRewrite_LosesNoRecordWhenAnyReadFails"}},
+	},
+	{
 		name:         "damaged_log_is_a_witness",
 		replacements: []replacement{{"internal/consensus/comparison.go", "RejectHint: uint64(tailLoss),", "RejectHint: uint64(tailLoss) * 0,"}},
 		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},

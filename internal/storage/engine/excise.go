@@ -4,30 +4,39 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// ingestAndExcise guards the tables that the excise divides. Pebble v2.1.7 takes a failed read of such a table for
-// its end, and drops the records outside the excised range. That failure must stop the engine before the MANIFEST changes.
 func (e *Engine) ingestAndExcise(paths []string, excise pebble.KeyRange) error {
 	// The only error is for a live table that Pebble has no file for.
 	levels, _ := e.db.SSTables(pebble.WithKeyRangeFilter(excise.Start, excise.End))
 	divided := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool {
 		return bytes.Compare(table.Smallest.UserKey, excise.Start) >= 0 && bytes.Compare(table.Largest.UserKey, excise.End) < 0
 	})
-	e.fs.dividedTables.Store(&divided)
-	defer e.fs.dividedTables.Store(nil)
 	_, err := e.db.IngestAndExcise(context.Background(), paths, nil, nil, excise)
 	return e.confineExciseError(e.findShard(excise.Start), divided, err)
 }
 
-// checkTableRead follows a failed read or checksum of the table at path.
+// uncheckedSeeks are the functions in which Pebble v2.1.7 takes a failed read of a table that it divides for its
+// end, and so drops the records outside the excised range. TestRewrite_LosesNoRecordWhenAnyReadFails verifies the names.
+var uncheckedSeeks = []string{"pebble/v2.determineLeftTableBounds", "pebble/v2.determineRightTableBounds"}
+
+// checkTableRead follows a failed read or checksum of the table at path, on the reader's goroutine. It stops the engine
+// before the MANIFEST changes if Pebble ignores the failure. Only the call stack tells that read from those of clients.
 func (fs *guardedFS) checkTableRead(path string, err error) {
-	isRead := func(table pebble.SSTableInfo) bool { return getFileName(table) == fs.PathBase(path) }
-	if divided := fs.dividedTables.Load(); divided != nil && slices.ContainsFunc(*divided, isRead) {
-		fs.recordFailure(fmt.Errorf("read %s while it is being divided: %w", path, err))
+	const maxCallDepth = 64
+	var callers [maxCallDepth]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for hasMore := true; hasMore; {
+		var frame runtime.Frame
+		frame, hasMore = frames.Next()
+		if slices.ContainsFunc(uncheckedSeeks, func(name string) bool { return strings.HasSuffix(frame.Function, name) }) {
+			fs.recordFailure(fmt.Errorf("read %s while it is being divided: %w", path, err))
+		}
 	}
 }
 

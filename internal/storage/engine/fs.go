@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -32,8 +31,6 @@ type guardedFS struct {
 	onFailure atomic.Pointer[func(error)]
 	// ingestContext is the context of the ingestion in progress, if any.
 	ingestContext atomic.Pointer[context.Context]
-	// dividedTables is nil except during an excise: see ingestAndExcise.
-	dividedTables atomic.Pointer[[]pebble.SSTableInfo]
 	// tableBytes and metadataBytes count the bytes written.
 	tableBytes, metadataBytes atomic.Uint64
 	// pauseCompaction follows each piece of a compaction's output.
