@@ -60,7 +60,7 @@ func connectAdmin(command *cobra.Command, flags *clientFlags) (*cluster.Client, 
 	if err != nil {
 		return nil, err
 	}
-	admin, err := cluster.Connect(command.Context(), dialer.Dial, config.Endpoints)
+	admin, err := cluster.ConnectExpecting(command.Context(), dialer.Dial, config.Endpoints, config.ClusterID)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

@@ -29,14 +29,22 @@ type Client struct {
 	topology atomic.Pointer[nodev1.Topology]
 }
 
-// Connect returns a client of the cluster that the endpoints belong to. The
+// Connect returns a client of the cluster that most of the endpoints belong to. The
 // caller closes it.
 func Connect(ctx context.Context, dial DialFunc, endpoints []string) (*Client, error) {
+	return ConnectExpecting(ctx, dial, endpoints, 0)
+}
+
+// ConnectExpecting is Connect, except that one endpoint suffices for the cluster with expectedID.
+func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, expectedID uint64) (*Client, error) {
 	connections := NewConnections(dial)
 	var topology *nodev1.Topology
 	if err := Retry(ctx, func() (err error) {
-		topology, err = FetchTopology(ctx, connections, endpoints)
-		return err
+		var majorityError error
+		if topology, majorityError, err = fetchNewestTopology(ctx, connections, endpoints); err != nil || topology.ClusterId == expectedID {
+			return err
+		}
+		return majorityError
 	}); err != nil {
 		connections.Close()
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -20,8 +21,14 @@ const topologyGracePeriod = 200 * time.Millisecond
 // FetchTopology makes one attempt to get the newest topology that the endpoints hold. It waits
 // longer for an endpoint that the topology does not list, which may belong to another cluster.
 func FetchTopology(ctx context.Context, connections *Connections, endpoints []string) (*nodev1.Topology, error) {
+	topology, _, err := fetchNewestTopology(ctx, connections, endpoints)
+	return topology, err
+}
+
+// fetchNewestTopology also returns the result of discovery.CheckMajority.
+func fetchNewestTopology(ctx context.Context, connections *Connections, endpoints []string) (_ *nodev1.Topology, majorityError, _ error) {
 	if len(endpoints) == 0 {
-		return nil, retry.MarkPermanent(errors.New("no endpoints are configured"))
+		return nil, nil, retry.MarkPermanent(errors.New("no endpoints are configured"))
 	}
 	topologies, failures := make([]*nodev1.Topology, len(endpoints)), make([]error, len(endpoints))
 	contexts, cancels := make([]context.Context, len(endpoints)), make([]context.CancelFunc, len(endpoints))
@@ -58,15 +65,24 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 		switch {
 		case topology == nil:
 		case newest >= 0 && topology.ClusterId != topologies[newest].ClusterId:
-			return nil, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
+			return nil, nil, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
 		case newest < 0 || topology.Version > topologies[newest].Version:
 			newest = index
 		}
 	}
 	if newest < 0 {
-		return nil, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
+		return nil, nil, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
 	}
-	return topologies[newest], nil
+	topology, candidateCount := topologies[newest], len(endpoints)
+	var unknown []string
+	for index, endpoint := range endpoints {
+		if err := failures[index]; retry.IsPermanent(err) && !errors.Is(err, errNotJoined) {
+			candidateCount--
+		} else if err != nil && !slices.ContainsFunc(topology.Nodes, func(node *nodev1.NodeDescriptor) bool { return node.ClientAddress == endpoint }) {
+			unknown = append(unknown, endpoint)
+		}
+	}
+	return topology, discovery.CheckMajority(candidateCount, unknown, topology.ClusterName, topology.ClusterId), nil
 }
 
 // Survey is the state that all nodes report at about one time.

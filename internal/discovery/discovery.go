@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -63,11 +64,12 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 	for {
 		startTime := time.Now()
 		// An answer is nil after a failure: an endpoint that is down must not make the cluster unavailable.
-		answers := make([]chan *onelogv1.Routing, len(endpoints))
+		answers, isUnusable := make([]chan *onelogv1.Routing, len(endpoints)), make([]atomic.Bool, len(endpoints))
 		for index, endpoint := range endpoints {
 			answers[index] = make(chan *onelogv1.Routing, 1)
 			group.Go(func() {
-				answer, _ := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
+				answer, err := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
+				isUnusable[index].Store(retry.IsPermanent(err))
 				answers[index] <- answer
 			})
 		}
@@ -77,7 +79,8 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 				return nil, err
 			}
 		}
-		isComplete := true
+		isComplete, candidateCount := true, len(endpoints)
+		var unknown []string
 		for index, endpoint := range endpoints {
 			answer := waitForAnswer(answers[index], f.getAnswerDeadline(ctx, startTime, routing, endpoint))
 			if answer != nil && answer.ClusterId != routing.ClusterId {
@@ -91,13 +94,20 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 					routing = newer
 				}
 			}
-			isComplete = isComplete && answer != nil
+			if isComplete = isComplete && answer != nil; isUnusable[index].Load() {
+				candidateCount--
+			} else if answer == nil && !listsAddress(routing, endpoint) && f.ClusterID == 0 {
+				unknown = append(unknown, endpoint)
+			}
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		// After a longer round this process may have been paused, and a missing answer says nothing about its endpoint.
 		if isComplete || time.Since(startTime) <= unlistedTimeout+hedgeDelay {
+			if err := CheckMajority(candidateCount, unknown, routing.ClusterName, routing.ClusterId); err != nil {
+				return nil, err
+			}
 			return routing, nil
 		}
 	}
@@ -107,13 +117,17 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 // silence usually is that node's failure. It leaves the caller half of its time.
 func (f Finder) getAnswerDeadline(ctx context.Context, startTime time.Time, routing *onelogv1.Routing, endpoint string) time.Time {
 	timeout := unlistedTimeout
-	if f.ClusterID != 0 || slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == endpoint }) {
+	if f.ClusterID != 0 || listsAddress(routing, endpoint) {
 		timeout = hedgeDelay
 	}
 	if deadline, found := ctx.Deadline(); found {
 		timeout = min(timeout, deadline.Sub(startTime)/2)
 	}
 	return startTime.Add(timeout)
+}
+
+func listsAddress(routing *onelogv1.Routing, address string) bool {
+	return slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == address })
 }
 
 // waitForAnswer returns an answer that has arrived, even after the deadline, or else nil.

@@ -23,4 +23,9 @@ var identityMutations = []mutation{
 		replacements: []replacement{{"internal/node/replace.go", "hosted.DetectSnapshotDivergence(state)", "false"}},
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},
 	},
+	{
+		name:         "minority_of_endpoints_selects_cluster",
+		replacements: []replacement{{"internal/discovery/majority.go", "2*len(unknown) < endpointCount", "2*len(unknown) <= endpointCount"}},
+		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
+	},
 }

@@ -1,0 +1,31 @@
+# One endpoint of another cluster wins during a stall
+
+## How it showed
+
+An independent check by a model gave a command the three nodes of one cluster and one node of another. It paused the three for 4 s, and repeated a payment. The command exited with 0, and
+the payment was applied in both clusters. `set-replicas` changed the wrong cluster in the same way.
+
+## Cause
+
+[Discovery](cluster-discovery.md) compared only the endpoints that answered, so one answer was enough.
+
+## Fix
+
+Without a cluster ID, the Go client and the commands accept a cluster only if more than half of the endpoints have answered for it or are addresses of its nodes. They retry otherwise.
+Two majorities intersect, so the same endpoints cannot stand for two clusters. Exactly half is not enough: one endpoint of each cluster would otherwise select whichever runs.
+
+An endpoint with a configuration error, such as a malformed address, a refused certificate or another cluster name, is left out of the count. A first version counted those, and one typo
+beside one good endpoint then stopped the client.
+
+## What remains
+
+A cluster that lists the other's addresses, as one whose dead nodes were never removed, gets their votes while they are silent. So the cluster ID is still the only complete check.
+
+## Cost
+
+Endpoints that are not the nodes' registered addresses, such as aliases, load balancers and removed nodes, count only while they answer. If half of the endpoints are such and are down,
+a new client waits, unless it has the cluster ID. A running client is not affected.
+
+## Tests
+
+`TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints` and `TestCommands_UseNoStrayEndpointWhileTheirClusterIsDown`.
