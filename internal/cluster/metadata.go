@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -95,7 +93,7 @@ func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
 		return storedPlan{}, errors.New("node has no topology")
 	}
 	// A recovered metadata group has lost its pending moves.
-	if slices.ContainsFunc(plan.Topology.Nodes, func(node *nodev1.NodeDescriptor) bool { return node.State != nodev1.NodeDescriptor_STATE_ACTIVE }) {
+	if plan.Topology.Version >= planner.RecoveryGap {
 		planner.Retarget(plan)
 	}
 	return m.storePlan(ctx, plan, 0)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
@@ -11,7 +12,7 @@ import (
 
 func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.SetReplicaCountRequest) (*adminv1.Plan, error) {
 	return s.editPlan(ctx, 1, inspectNothing, func(plan *adminv1.Plan) error {
-		if plan.Topology.ReplicaCount == request.ReplicaCount {
+		if plan.Topology.ReplicaCount == request.ReplicaCount && plansReplicaCount(plan) {
 			return nil
 		}
 		nodeCount := 0
@@ -28,4 +29,15 @@ func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.Set
 		planner.Retarget(plan)
 		return nil
 	})
+}
+
+// plansReplicaCount reports whether every data shard has the replica count, or a move that gives it that count.
+// A recovery by an earlier release has dropped such moves.
+func plansReplicaCount(plan *adminv1.Plan) bool {
+	for index, placed := range plan.Topology.Shards[1:] {
+		if len(cmp.Or(plan.Targets[uint32(index+1)], placed).NodeIds) != int(plan.Topology.ReplicaCount) {
+			return false
+		}
+	}
+	return true
 }

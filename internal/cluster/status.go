@@ -46,7 +46,7 @@ type Status struct {
 	DivergedReplicas []ShardProblem `json:"diverged_replicas"`
 	// DamagedReplicas have failed a checksum, and are not repaired yet.
 	DamagedReplicas []ShardProblem `json:"damaged_replicas"`
-	// UnderReplicatedShards have fewer running, caught-up voters than placed.
+	// UnderReplicatedShards have fewer running, caught-up voters than placed, or as data shards than the replica count.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
 	// MovingShards have a membership that differs from their placement.
 	MovingShards []uint32 `json:"moving_shards"`
@@ -224,7 +224,7 @@ func (s *Survey) GetStatus() *Status {
 		if shard.LeaderNodeID != 0 && s.Shards[id].Leader.Status.LacksSpace {
 			result.DiskFullShards = append(result.DiskFullShards, shard.ID)
 		}
-		if shard.LiveVoterCount < len(shard.Placement) {
+		if shard.LiveVoterCount < len(shard.Placement) || id > 0 && shard.LiveVoterCount < result.ReplicaCount {
 			result.UnderReplicatedShards = append(result.UnderReplicatedShards, shard.ID)
 		}
 		if len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
