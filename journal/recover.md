@@ -35,8 +35,7 @@ The queries run beside the peer handshakes, with the same timeout. When the meta
 | This change | 0 | 0 of 147 |
 | This change, with the markers deleted as by a reboot | 0 | 0 of 237 |
 
-**Still open.** Lost nodes that reach no survivor serve old data. Lost nodes that never restarted, share no shard with a survivor and
-were removed from the topology ask nobody until their next start or reconnection.
+Lost nodes that keep running or know no survivor are the subject of [a later entry](lost-nodes.md).
 
 ## Overlapping commands
 
@@ -76,8 +75,7 @@ failed, five nodes kept the raised topology beside the revived group, and a roll
 On ten simulated nodes, with the lost nodes inside or outside the metadata group, five of seven returns before the fence left it in place, and none does now.
 Ten kills, at the begin, fence, copy and installation, needed no change.
 
-**Still open.** If the command dies when only some nodes have the fence, and the lost nodes return while all of those are unreachable, they serve until
-they meet one. They are then fenced, and the repeated command keeps only what the other replicas hold. It starts from the fence's topology, which may be outdated by then.
+A command that dies when only some nodes have the fence is the subject of [a later entry](interrupted-recover.md).
 
 ## Whose backup
 

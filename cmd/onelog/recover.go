@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -18,8 +19,8 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart shards that have lost their majority for good",
-		Long: `Give each shard without a majority a new membership, from its most recent surviving log.
-Acknowledged writes that this log does not hold are lost. Without --accept-data-loss,
+		Long: `Give each shard without a majority a new membership, from its most recent log or backup.
+Acknowledged writes that this copy does not hold are lost. Without --accept-data-loss,
 the command only shows what it would do. A recovered shard serves reads at once, and takes
 writes when it has enough voters for the replica count: replace the lost nodes, or run set-replicas.
 
@@ -30,10 +31,11 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 	flags := addAdminFlags(command, transferTimeout)
 	set := command.Flags()
 	lostNodes := set.StringSlice("lost-nodes", nil, "IDs of the unreachable nodes whose data is gone")
-	backupPath := set.String("backup", "", "backup directory, for shards without an intact surviving replica")
+	backupPath := set.String("backup", "", "backup directory, for the shards of which no intact replica is as recent")
 	var options backup.RecoveryOptions
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false, "confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
 	set.BoolVar(&options.AcceptsUnfencedNodes, "accept-unfenced-nodes", false, "in a cluster of format version 1, confirm that no lost node will run release 1.0.0 again")
+	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.LostNodeIDs, err = parseIDs("node", *lostNodes); err != nil {
@@ -61,9 +63,9 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 			return err
 		}
 		if !*acceptsLoss && len(recovery.Shards) > 0 {
-			return fmt.Errorf("nothing was changed: add --accept-data-loss to recover %d shards", len(recovery.Shards))
+			err = fmt.Errorf("nothing was changed: add --accept-data-loss to recover %d shards", len(recovery.Shards))
 		}
-		return nil
+		return errors.Join(err, recovery.CheckBlockedShards())
 	}
 	return command
 }
@@ -82,9 +84,9 @@ func printRecovery(command *cobra.Command, flags *clientFlags, recovery *backup.
 		return printJSON(command.OutOrStdout(), recovery)
 	}
 	table := newTable(command.OutOrStdout())
-	if len(recovery.Shards) == 0 {
+	if len(recovery.Shards)+len(recovery.BlockedShards) == 0 {
 		fmt.Fprintln(table, "Every shard has a majority.")
-	} else {
+	} else if len(recovery.Shards) > 0 {
 		fmt.Fprintln(table, "SHARD\tSOURCE\tLAST INDEX KEPT\tNEW VOTERS")
 	}
 	for _, shard := range recovery.Shards {

@@ -28,3 +28,18 @@ func TestPlanFromSurvey_CountsOnlyVotersInTheStoreOfTheirMembership(t *testing.T
 	require.EqualValues(t, 2, recovery.Shards[0].ShardID)
 	require.Equal(t, SourceReplica, recovery.Shards[0].Source)
 }
+
+func TestPlanFromSurvey_RefusesLostNodesOfFormatVersion1UnlessConfirmed(t *testing.T) {
+	survivor := &nodev1.NodeDescriptor{Id: 1, StoreId: 7}
+	topology := &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{survivor, {Id: 2, StoreId: 9}}, Shards: []*nodev1.Placement{{NodeIds: []uint32{1, 2}}}}
+	statuses := map[uint32]*nodev1.NodeStatus{1: {State: nodev1.NodeStatus_STATE_ACTIVE, Node: survivor}}
+	planRecovery := func(formatVersion uint32, isConfirmed bool) error {
+		topology.FormatVersion = formatVersion
+		survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)})
+		_, err := planFromSurvey(t.Context(), survey, RecoveryOptions{LostNodeIDs: []uint32{2}, AcceptsUnfencedNodes: isConfirmed}, false, nil)
+		return err
+	}
+	require.ErrorContains(t, planRecovery(1, false), "--accept-unfenced-nodes")
+	require.NoError(t, planRecovery(1, true))
+	require.NoError(t, planRecovery(2, false))
+}

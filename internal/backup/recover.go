@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -24,6 +26,8 @@ var (
 	errNodeNotRunning = errors.New("is not running")
 	errNodeStarting   = errors.New("is starting")
 )
+
+var errSourceDamaged = errors.New("the replica is damaged")
 
 // fenceFormatVersion identifies the first release whose lost stores ask for the fence.
 const fenceFormatVersion = 2
@@ -64,9 +68,17 @@ type ShardRecovery struct {
 	versionGap uint64
 }
 
+// BlockedShard is not recovered, because the replica with its most recent log is damaged.
+type BlockedShard struct {
+	ShardID uint32 `json:"shard_id"`
+	NodeID  uint32 `json:"node_id"`
+}
+
 // Recovery gives new memberships to shards that lost their majority for good.
 type Recovery struct {
 	Shards []ShardRecovery `json:"shards"`
+	// BlockedShards grows when a copy finds damage.
+	BlockedShards []BlockedShard `json:"blocked_shards,omitempty"`
 
 	survey       *recoverySurvey
 	backup       *Directory
@@ -78,8 +90,10 @@ type Recovery struct {
 type RecoveryOptions struct {
 	// LostNodeIDs are the unreachable nodes that the recovery does not wait for.
 	LostNodeIDs []uint32
-	// Backup may be nil, and is used only for shards without an intact surviving replica.
+	// Backup may be nil, and is used for the shards of which no intact replica is as recent.
 	Backup *Directory
+	// DiscardsDamaged lets an intact copy replace a more recent one that is damaged.
+	DiscardsDamaged bool
 	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
 	AcceptsUnidentifiedBackup bool
 	// AcceptsUnfencedNodes confirms that no lost node will run again with a release of format version 1, which ignores the fence.
@@ -98,9 +112,6 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, options RecoveryO
 func Recover(ctx context.Context, client *cluster.Client, options RecoveryOptions, scratch Directory, onProgress cluster.ProgressFunc) (*Recovery, error) {
 	var recoveryID uint64
 	recovery, err := waitForPlan(ctx, client, options, func(planned *Recovery) error {
-		if len(options.LostNodeIDs) > 0 && format.GetVersion(planned.survey.Topology) < fenceFormatVersion && !options.AcceptsUnfencedNodes {
-			return retry.MarkPermanent(errReleaseIgnoresFence)
-		}
 		if err := planned.survey.stopUnfencedStores(ctx, client); err != nil {
 			return err
 		}
@@ -110,10 +121,13 @@ func Recover(ctx context.Context, client *cluster.Client, options RecoveryOption
 		planned.recoveryID = recoveryID
 		return planned.beginOnStores(ctx, client)
 	})
-	if err != nil || len(recovery.Shards) == 0 {
+	if err == nil && len(recovery.Shards) > 0 {
+		err = recovery.executePlan(ctx, client, scratch, onProgress)
+	}
+	if err != nil {
 		return recovery, err
 	}
-	return recovery, recovery.executePlan(ctx, client, scratch, onProgress)
+	return recovery, recovery.CheckBlockedShards()
 }
 
 // waitForPlan repeats the survey until its plan is empty or passes checkPlan.
@@ -143,7 +157,7 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 
 // planFromSurvey verifies the backup's files that the plan needs, and adds them to verifiedFiles.
 func planFromSurvey(ctx context.Context, sources *recoverySurvey, options RecoveryOptions, isPlanSuperseded bool, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
-	survey, lostNodeIDs, backup := sources.Survey, options.LostNodeIDs, options.Backup
+	survey, lostNodeIDs := sources.Survey, options.LostNodeIDs
 	for _, nodeID := range lostNodeIDs {
 		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil && survey.Failures[nodeID] == nil {
 			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
@@ -153,11 +167,11 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			return nil, fmt.Errorf("node %d is named as lost, but %w: wait for it, or stop it", nodeID, errNodeStarting)
 		}
 	}
-	manifest, err := loadRecoveryManifest(survey.Topology, options)
+	backup, err := loadBackupSource(survey.Topology, options, verifiedFiles)
 	if err != nil {
 		return nil, err
 	}
-	recovery := &Recovery{Shards: []ShardRecovery{}, survey: sources, backup: backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
+	recovery := &Recovery{Shards: []ShardRecovery{}, survey: sources, backup: options.Backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
 		if hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded) {
@@ -166,48 +180,67 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
 			return nil, err
 		}
-		shard := ShardRecovery{ShardID: shardID, NodeIDs: chooseNodes(survey, shardID), versionGap: VersionGap}
-		// The time covers a shard whose memberships have all been lost.
-		valid := survey.Topology.FindValidReplicas(shardID)
-		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId())
-		firstReplicaID := max(highestNumber+planner.RecoveryGap, uint64(time.Now().Unix()))
-		survivor, hasSurvivor := chooseCandidate(sources.candidates[shardID], manifest != nil)
-		var origin *nodev1.RecoveryOrigin
-		switch {
-		case len(shard.NodeIDs) == 0:
+		shard := ShardRecovery{ShardID: shardID, Source: SourceTopology, NodeIDs: chooseNodes(survey, shardID)}
+		if len(shard.NodeIDs) == 0 {
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
-		case shardID == keyspace.MetadataShard:
-			shard.Source = SourceTopology
-		case hasSurvivor:
-			shard.Source, shard.SourceNodeID, shard.Index, shard.source = SourceReplica, survivor.NodeID, survivor.Status.LastIndex, survivor
-			origin = &nodev1.RecoveryOrigin{MembershipVersion: survivor.getHistoryVersion(), Index: shard.Index}
-			if survivor.isFenced {
-				// A recovered membership that is lost by now may have used the versions after the usual gap.
-				shard.Source, shard.versionGap = SourceFencedReplica, VersionGap+uint64(time.Now().UnixMicro())
+		}
+		if shardID != keyspace.MetadataShard {
+			source, err := chooseSource(ctx, shardID, sources.candidates[shardID], backup, options.DiscardsDamaged)
+			if err != nil {
+				return nil, err
 			}
-		case manifest == nil:
-			return nil, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
-		default:
-			file := manifest.Shards[shardID-1]
-			if !verifiedFiles[file] {
-				if err := verifyShardFile(ctx, *backup, file); err != nil {
-					return nil, err
-				}
-				verifiedFiles[file] = true
+			if source.Status.Membership == nil {
+				recovery.BlockedShards = append(recovery.BlockedShards, BlockedShard{shardID, source.NodeID})
+				continue
 			}
-			shard.Source, shard.Index, shard.versionGap = SourceBackup, file.Index, manifest.computeVersionGap()
+			shard.setSource(source, backup)
 		}
 		for _, replica := range sources.candidates[shardID] {
 			if replica.Status.Damage != "" && replica.NodeID != shard.SourceNodeID {
 				shard.DamagedNodeIDs = append(shard.DamagedNodeIDs, replica.NodeID)
 			}
 		}
-		shard.membership = createMembership(survey.Topology, shard.NodeIDs, firstReplicaID)
-		shard.membership.Origin = origin
-		shard.RefusesWrites = shardID != keyspace.MetadataShard && !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
+		valid := survey.Topology.FindValidReplicas(shardID)
+		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId(),
+			shard.source.Status.GetMembership().GetVersion())
+		// The time covers a shard whose memberships have all been lost.
+		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().Unix())))
+		if shardID != keyspace.MetadataShard {
+			shard.membership.Origin = &nodev1.RecoveryOrigin{MembershipVersion: shard.source.getHistoryVersion(), Index: shard.Index}
+			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
+		}
 		recovery.Shards = append(recovery.Shards, shard)
 	}
+	if len(recovery.Shards) > 0 && len(lostNodeIDs) > 0 && format.GetVersion(survey.Topology) < fenceFormatVersion && !options.AcceptsUnfencedNodes {
+		return nil, errReleaseIgnoresFence
+	}
 	return recovery, nil
+}
+
+func (s *ShardRecovery) setSource(source candidate, backup *backupSource) {
+	s.source, s.SourceNodeID, s.Index = source, source.NodeID, source.Status.LastIndex
+	switch {
+	case source.isBackup:
+		s.Source, s.versionGap = SourceBackup, backup.manifest.computeVersionGap()
+	case source.isFenced:
+		// A recovered membership that is lost by now may have used the versions after the usual gap.
+		s.Source, s.versionGap = SourceFencedReplica, VersionGap+uint64(time.Now().UnixMicro())
+	default:
+		s.Source, s.versionGap = SourceReplica, VersionGap
+	}
+}
+
+// CheckBlockedShards returns an error that names the BlockedShards, if there are any.
+func (r *Recovery) CheckBlockedShards() error {
+	if len(r.BlockedShards) == 0 {
+		return nil
+	}
+	var descriptions []string
+	for _, shard := range r.BlockedShards {
+		descriptions = append(descriptions, fmt.Sprintf("shard %d on node %d", shard.ShardID, shard.NodeID))
+	}
+	return fmt.Errorf("%d shards are left as they are, because a damaged replica has their most recent log: %s; "+
+		"to discard its later writes, plan again with --backup or --discard-damaged", len(descriptions), strings.Join(descriptions, ", "))
 }
 
 // hasRunningMajority omits the replicas that are not loaded, which report no membership and do not vote.
@@ -311,8 +344,14 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, dire
 		}
 		return shard.NodeIDs
 	}
+	var blockedMutex sync.Mutex
 	return cluster.ForEachShard(ctx, shardIDs, getNodeIDs, installsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
-		if err := r.recoverShard(ctx, client, shards[shardID], scratch); err != nil {
+		if err := r.recoverShard(ctx, client, shards[shardID], scratch); errors.Is(err, errSourceDamaged) {
+			// The other shards do not depend on this one.
+			blockedMutex.Lock()
+			defer blockedMutex.Unlock()
+			r.BlockedShards = append(r.BlockedShards, BlockedShard{shardID, shards[shardID].SourceNodeID})
+		} else if err != nil {
 			return fmt.Errorf("recover shard %d: %w", shardID, err)
 		}
 		return nil
@@ -336,7 +375,7 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 		if err := cluster.Retry(ctx, func() error {
 			_, err := copyShard(ctx, client, shard.source.address, request, source, &progress)
 			if status.Code(err) == codes.DataLoss {
-				return retry.MarkPermanent(fmt.Errorf("the replica on node %d is damaged: %w; plan again with --backup to discard it", shard.SourceNodeID, err))
+				return retry.MarkPermanent(errSourceDamaged)
 			}
 			return markFinalRefusal(err)
 		}); err != nil {

@@ -64,7 +64,15 @@ func (w *worker) listDamagedShards() ([]uint32, error) {
 
 func (w *worker) describeUnloadedReplicas() (replicas []*nodev1.ReplicaStatus) {
 	for shard, unloaded := range w.unloaded {
-		replicas = append(replicas, &nodev1.ReplicaStatus{ShardId: shard, ReplicaId: w.tombstones[shard], Damage: unloaded.cause.Error()})
+		// A recovery must know whether it would discard the most recent log.
+		stored := w.store.log.GetShards()[shard]
+		lastTerm := stored.TruncatedTerm
+		if len(stored.Terms) > 0 {
+			lastTerm = stored.Terms[len(stored.Terms)-1].Term
+		}
+		replicas = append(replicas, &nodev1.ReplicaStatus{
+			ShardId: shard, ReplicaId: w.tombstones[shard], Damage: unloaded.cause.Error(), LastIndex: stored.LastIndex, LastTerm: lastTerm,
+		})
 	}
 	return replicas
 }

@@ -296,26 +296,6 @@ var mutations = append([]mutation{
 		tests:        []testName{{"internal/backup", "TestRecover_KeepsUnappliedEntriesOfBestLog"}},
 	},
 	{
-		name:         "recover_ignores_fenced_stores",
-		replacements: []replacement{{"internal/backup/fenced.go", "!status.IsFenced && (", "("}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/with_a_new_store")},
-	},
-	{
-		name:         "unused_copy_outranks_its_source",
-		replacements: []replacement{{"internal/backup/source.go", "return origin.MembershipVersion", "return membership.GetVersion()"}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
-	},
-	{
-		name:         "running_store_asks_no_node",
-		replacements: []replacement{{"internal/node/store.go", "s.startJob(s.pollTopologies)", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_FencesRunningNodesThroughASingleLink")},
-	},
-	{
-		name:         "lost_node_in_routing",
-		replacements: []replacement{{"internal/server/view.go", "slices.Contains(topology.LostStoreIds, descriptor.StoreId)", "false"}},
-		tests:        []testName{nameSimulationTest("TestRecover_RoutesNoClientToLostNodes")},
-	},
-	{
 		name:         "lost_store_not_fenced",
 		replacements: []replacement{{"proto/onelog/node/v1/topology.go", "slices.Contains(x.LostStoreIds, storeID)", "slices.Contains(x.LostStoreIds, 0)"}},
 		tests:        []testName{{"internal/backup", "TestRecover_FencesLostNodesThatReachOneSurvivor"}},

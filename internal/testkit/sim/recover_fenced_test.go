@@ -118,16 +118,13 @@ func TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption(t *testing.T) {
 
 func TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
-		lost, options := s.nodes[2:], backup.RecoveryOptions{}
+		lost := s.nodes[2:]
 		s.applyOnAny(newPut(s.getKey(testedShard, "key"), string(make([]byte, 16<<10))), s.nodes...)
 		time.Sleep(time.Second)
 		s.crashNodes(simdisk.ProcessCrash, lost...)
-		for _, machine := range lost {
-			options.LostNodeIDs = append(options.LostNodeIDs, machine.id)
-		}
 		scratch := simdisk.New(1)
 		scratch.SetCapacity(8 << 10)
-		_, err := backup.Recover(s.newAdminContext(), s.requireAdminClient(s.adminDialer.Dial), options, backup.Directory{FS: scratch.Mount(), Path: "/"}, nil)
+		_, err := backup.Recover(s.newAdminContext(), s.requireAdminClient(s.adminDialer.Dial), newRecoveryOptions(lost...), backup.Directory{FS: scratch.Mount(), Path: "/"}, nil)
 		require.ErrorContains(s.t, err, "set TMPDIR")
 		s.startNodes()
 	})

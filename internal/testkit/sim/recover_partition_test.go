@@ -8,11 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/rpc"
-	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/transport"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -21,17 +19,13 @@ import (
 func (s *simulation) recoverFromPartition() (lost, survivors []*simNode) {
 	_, lost = s.selectReplicaNodes(5, 0)
 	survivors = s.getOtherNodes(lost...)
-	options := backup.RecoveryOptions{Backup: &backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}}
-	_, err := backup.Create(s.newAdminContext(), s.requireAdminClient(s.adminDialer.Dial), *options.Backup, nil)
-	require.NoError(s.t, err)
+	options := newRecoveryOptions(lost...)
+	options.Backup = s.createBackup()
 	// The connections that the nodes have opened at their start end.
 	time.Sleep(2 * transport.RequirementDuration)
 	s.fabric.Partition(getHosts(lost...), append(getHosts(survivors...), "admin"))
-	for _, machine := range lost {
-		options.LostNodeIDs = append(options.LostNodeIDs, machine.id)
-	}
 	s.monitor.allowRecovery(lost...)
-	_, err = s.recoverWithOptions(options)
+	_, err := s.recoverWithOptions(options)
 	require.NoError(s.t, err)
 	return lost, survivors
 }

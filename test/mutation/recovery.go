@@ -1,0 +1,52 @@
+package main
+
+func init() { mutations = append(mutations, recoveryMutations...) }
+
+// recoveryMutations each let recover discard newer data, or leave a lost node in use.
+var recoveryMutations = []mutation{
+	{
+		name:         "recover_ignores_fenced_stores",
+		replacements: []replacement{{"internal/backup/fenced.go", "!status.IsFenced && (", "("}},
+		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/with_a_new_store")},
+	},
+	{
+		name:         "unused_copy_outranks_its_source",
+		replacements: []replacement{{"internal/backup/source.go", "return origin.MembershipVersion", "return membership.GetVersion()"}},
+		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
+	},
+	{
+		name:         "running_store_asks_no_node",
+		replacements: []replacement{{"internal/node/store.go", "s.startJob(s.pollTopologies)", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_FencesRunningNodesThroughASingleLink")},
+	},
+	{
+		name:         "lost_node_in_routing",
+		replacements: []replacement{{"internal/server/view.go", "slices.Contains(topology.LostStoreIds, descriptor.StoreId)", "false"}},
+		tests:        []testName{nameSimulationTest("TestRecover_RoutesNoClientToLostNodes")},
+	},
+	{
+		name:         "survivor_outranks_newer_backup",
+		replacements: []replacement{{"internal/backup/source.go", "!chosen.isBackup {", "chosen.Status != nil {"}},
+		tests:        []testName{nameSimulationTest("TestRecover_UsesTheMoreRecentOfBackupAndSurvivors/backup")},
+	},
+	{
+		name:         "unloaded_log_is_not_reported",
+		replacements: []replacement{{"internal/node/damage.go", "LastIndex: stored.LastIndex, LastTerm: lastTerm", "LastTerm: 0 * lastTerm"}},
+		tests:        []testName{nameSimulationTest("TestRecover_LeavesOnlyTheShardWhoseMostRecentLogIsDamaged/unloaded")},
+	},
+	{
+		name:         "discovery_takes_first_routing",
+		replacements: []replacement{{"internal/discovery/discovery.go", "answer.GetVersion() > routing.Version", "false"}},
+		tests:        []testName{nameSimulationTest("TestRecover_RoutesNoClientToLostNodes")},
+	},
+	{
+		name:         "fence_before_scratch_check",
+		replacements: []replacement{{"internal/backup/scratch.go", "shard.source.sizeBytes > usage.AvailBytes {", "false {"}, {"internal/backup/scratch.go", "size := int64(shard.source.sizeBytes)", "size := int64(0)"}},
+		tests:        []testName{nameSimulationTest("TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory")},
+	},
+	{
+		name:         "fence_without_check",
+		replacements: []replacement{{"internal/backup/fence.go", "return node.CheckRecoveryTopology(ctx, newRequest(descriptor))", "return nil, nil"}},
+		tests:        []testName{nameSimulationTest("TestRecover_FencesNothingUnlessEverySurvivorAgrees")},
+	},
+}
