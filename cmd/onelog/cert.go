@@ -103,7 +103,7 @@ func (o *certificateOptions) getPaths(name string) (certificatePath, keyPath str
 
 func (o *certificateOptions) writeKeyPair(command *cobra.Command, name string, pair security.KeyPair) error {
 	tolerateOutputErrors(command)
-	if err := os.MkdirAll(o.directory, 0o700); err != nil {
+	if err := disk.MakeDirectory(disk.NewOS(), o.directory); err != nil {
 		return err
 	}
 	certificatePath, keyPath := o.getPaths(name)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -26,6 +27,9 @@ const (
 // clientVariables configure client commands, and may be set in the same shell.
 var clientVariables = []string{"ONELOG_ENDPOINTS", "ONELOG_CLUSTER_ID"}
 
+// serviceVariable matches the entries that Kubernetes sets for a Service whose name is onelog or starts with "onelog-".
+var serviceVariable = regexp.MustCompile(`^ONELOG_(\w+_)?(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT=(tcp|udp|sctp)://|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=)`)
+
 // getVariableName returns the environment variable of a flag.
 func getVariableName(flagName string) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
@@ -41,7 +45,7 @@ func Apply(flags *pflag.FlagSet, environment []string) error {
 	for _, entry := range environment {
 		variable, value, _ := strings.Cut(entry, "=")
 		name, hasPrefix := strings.CutPrefix(variable, variablePrefix)
-		if !hasPrefix || slices.Contains(clientVariables, variable) {
+		if !hasPrefix || slices.Contains(clientVariables, variable) || serviceVariable.MatchString(entry) {
 			continue
 		}
 		if err := setFlag(flags, strings.ToLower(name), value); err != nil {

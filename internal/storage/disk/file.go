@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -96,15 +98,27 @@ func SyncDirectory(fs FS, path string) error {
 	return nil
 }
 
+// CheckPath refuses a path whose "~" no shell has expanded, which would create a directory of that name.
+func CheckPath(path string) error {
+	if strings.HasPrefix(path, "~") {
+		return fmt.Errorf(`path %q starts with "~", which only a shell expands: use an absolute path, or %q for that name`, path, "./"+path)
+	}
+	return nil
+}
+
 // MakeDirectory creates the directory at path and its missing parents, durably and for the owner only.
 func MakeDirectory(fs FS, path string) error {
+	if err := CheckPath(path); err != nil {
+		return err
+	}
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return fmt.Errorf("create directory %s: %w", path, err)
 	}
 	// Every ancestor is synced: an earlier process may have created it and
-	// crashed before the sync. An unreadable ancestor was not created here.
+	// crashed before the sync. An ancestor that is unreadable, or on a file
+	// system without syncs such as squashfs, was not created here.
 	for parent := fs.PathDir(path); parent != path; path, parent = parent, fs.PathDir(parent) {
-		if err := SyncDirectory(fs, parent); errors.Is(err, os.ErrPermission) {
+		if err := SyncDirectory(fs, parent); errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 			break
 		} else if err != nil {
 			return err

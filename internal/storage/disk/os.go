@@ -12,19 +12,38 @@ import (
 type osFS struct{ vfs.FS }
 
 // osDirectFile gets SyncData from a file for each platform.
-type osDirectFile struct{ *os.File }
+type osDirectFile struct {
+	*os.File
+	// isBuffered is set if the writes pass through the page cache.
+	isBuffered bool
+}
 
 // NewOS returns the operating system's file system.
 func NewOS() FS { return osFS{vfs.Default} }
 
 func (osFS) OpenDirect(name string) (DirectFile, error) { return openDirectFile(name, name) }
 
+func (osFS) GetDiskUsage(path string) (vfs.DiskUsage, error) { return getDiskUsage(path) }
+
+// getDiskUsage takes a file system that reports no size, such as ramfs, for an unlimited one and not a full one.
+func getDiskUsage(path string) (vfs.DiskUsage, error) {
+	const unlimitedBytes = 1 << 50
+	usage, err := vfs.Default.GetDiskUsage(path)
+	if err == nil && usage.TotalBytes == 0 {
+		usage = vfs.DiskUsage{AvailBytes: unlimitedBytes, TotalBytes: unlimitedBytes}
+	}
+	return usage, err
+}
+
 // openDirectFile opens the file at path. Its errors have name as their path.
 func openDirectFile(path, name string) (DirectFile, error) {
-	for {
-		fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC|directFlag, 0)
+	for flag := directFlag; ; {
+		fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC|flag, 0)
 		if err == nil {
-			return osDirectFile{os.NewFile(uintptr(fd), name)}, nil
+			return osDirectFile{os.NewFile(uintptr(fd), name), flag == 0}, nil
+		} else if errors.Is(err, syscall.EINVAL) && flag != 0 {
+			// The file system has no O_DIRECT. The syncs make its writes as durable.
+			flag = 0
 		} else if !errors.Is(err, syscall.EINTR) {
 			return nil, &os.PathError{Op: "open", Path: name, Err: err}
 		}

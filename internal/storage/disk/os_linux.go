@@ -14,6 +14,7 @@ func (f osDirectFile) SyncData() error {
 	return nil
 }
 
-func (osDirectFile) AllowsAsyncWrite() bool { return true }
+// AllowsAsyncWrite is false for a buffered file, whose submission would block until the sync has ended.
+func (f osDirectFile) AllowsAsyncWrite() bool { return !f.isBuffered }
 
 func (f osDirectFile) GetDescriptor() uintptr { return f.Fd() }

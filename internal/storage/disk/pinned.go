@@ -203,7 +203,7 @@ func (f *PinnedFS) OpenDirect(path string) (DirectFile, error) {
 
 // GetDiskUsage implements FS.
 func (f *PinnedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	return applyToPath(f, path, vfs.Default.GetDiskUsage)
+	return applyToPath(f, path, getDiskUsage)
 }
 
 // OpenDir implements FS.
