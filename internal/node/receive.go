@@ -101,8 +101,14 @@ func (s *store) receiveSnapshot(ctx context.Context, abort context.CancelCauseFu
 }
 
 func (s *store) pullSnapshot(ctx context.Context, abort context.CancelCauseFunc, target *nodev1.SnapshotTarget, reportProgress func()) error {
-	member := s.snapshots.sources.acquireSource(target.Sources)
+	// A new replica may have no peer connection to any source yet.
+	candidates := slices.DeleteFunc(slices.Clone(target.Sources), func(source *nodev1.Member) bool { return s.transport.GetPeer(source.NodeId).GetLiveStoreID() == 0 })
+	if len(candidates) == 0 {
+		candidates = target.Sources
+	}
+	member := s.snapshots.sources.acquireSource(candidates)
 	defer s.snapshots.sources.releaseSource(member)
+	s.watchConnectedPeer(ctx, abort, member.NodeId)
 	connection, err := s.dialNode(member.NodeId)
 	if err != nil {
 		return err

@@ -194,8 +194,7 @@ func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDa
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	if source.NodeId != s.identity.NodeId {
-		peer := &nodev1.Member{NodeId: source.NodeId, StoreId: s.transport.GetPeer(source.NodeId).GetLiveStoreID()}
-		s.startJob(func() { s.abortOnPeerLoss(ctx, abort, peer) })
+		s.watchConnectedPeer(ctx, abort, source.NodeId)
 	}
 	client, replicaID, lastKey := nodev1.NewNodeClient(connection), source.ReplicaId, bytes.Clone(r.installer.GetLastKey())
 	if replicaID == 0 {

@@ -11,10 +11,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/priority"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -142,6 +144,12 @@ func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, 
 	if err := s.checkIntact(request.ShardId); err != nil && !request.Repair.GetAllowsDamage() {
 		return err
 	}
+	caller := rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
+	for _, other := range s.node.LoadTopology().GetNodes() {
+		if other.ClientAddress == caller.RegisteredAddress && other.Id != s.identity.NodeId {
+			s.watchConnectedPeer(ctx, abort, other.Id)
+		}
+	}
 	if request.Repair != nil {
 		// A replica that is being repaired may throttle. With one per intact source, those are a minority.
 		if _, isSource := s.snapshots.repairSources.LoadOrStore(request.ShardId, true); isSource {
@@ -214,6 +222,13 @@ func (s *store) dialNode(nodeID uint32) (*grpc.ClientConn, error) {
 		return nil, fmt.Errorf("node %d is not in the topology", nodeID)
 	}
 	return s.config.Dial(descriptor.ClientAddress)
+}
+
+// watchConnectedPeer ends a transfer with a node once its present peer connection is lost. gRPC would notice only after its keepalive.
+func (s *store) watchConnectedPeer(ctx context.Context, abort context.CancelCauseFunc, nodeID uint32) {
+	if peer := (&nodev1.Member{NodeId: nodeID, StoreId: s.transport.GetPeer(nodeID).GetLiveStoreID()}); peer.StoreId != 0 {
+		s.startJob(func() { s.abortOnPeerLoss(ctx, abort, peer) })
+	}
 }
 
 func (s *store) abortOnPeerLoss(ctx context.Context, abort context.CancelCauseFunc, to *nodev1.Member) {

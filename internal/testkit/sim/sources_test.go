@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const sentBytesCounter = "snapshot_sent_bytes"
@@ -52,5 +55,64 @@ func TestRebuild_ReadsFromTheLeaderIfNoFollowerIsReachable(t *testing.T) {
 			return nil
 		})
 		leader.requireCounterAtLeast(sentBytesCounter, int(options.retentionBudget/4))
+	})
+}
+
+// storeSnapshotData stops the workload, and gives each shard a state of 3 MiB that the crashed nodes can get only as a snapshot.
+func (s *simulation) storeSnapshotData(crashed ...*simNode) {
+	s.stopWorkload()
+	s.crashNodes(simdisk.ProcessCrash, crashed...)
+	for index := range 48 {
+		for _, shard := range s.listDataShards() {
+			s.applyRequest(newPut(s.getKey(shard, fmt.Sprint("large", index, "-")), strings.Repeat("x", 64<<10)))
+		}
+	}
+}
+
+func (n *simNode) waitUntilCounterReaches(timeout time.Duration, name string, minimum uint64) {
+	n.simulation.waitUntil(timeout, name, func() error {
+		status, err := n.getStatus()
+		if err == nil && status.Counters[name] < minimum {
+			return fmt.Errorf("%s has %d, expected at least %d", n.host, status.Counters[name], minimum)
+		}
+		return err
+	})
+}
+
+func TestSnapshot_LeavesASilentSourceBeforeTheKeepalive(t *testing.T) {
+	options := newOptions()
+	options.shardCount, options.snapshotRate = 1, 512<<10
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		target := followers[0]
+		s.storeSnapshotData(target)
+		target.startProcess()
+		target.waitUntilCounterReaches(recoveryTimeout, "snapshot_received_bytes", 64<<10)
+		for _, source := range followers[1:] {
+			if source.requireStatus().Counters[sentBytesCounter] >= 64<<10 {
+				s.isolateNodes(source)
+			}
+		}
+		target.waitUntilCounterReaches(15*time.Second, "snapshot_received_bytes", 3<<20)
+	})
+}
+
+func TestSnapshot_ReleasesTheSlotsOfASilentReceiver(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount, options.snapshotRate = 3, 3, 4, 1<<20
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		target, source := followers[0], followers[1]
+		s.storeSnapshotData(target)
+		target.startProcess()
+		target.waitUntilCounterReaches(recoveryTimeout, "snapshot_received_bytes", 3<<20)
+		s.isolateNodes(target)
+		ctx, cancel := context.WithTimeout(s.ctx, 15*time.Second)
+		defer cancel()
+		status := source.requireStatus()
+		chunks, err := source.getService().ReadReplica(ctx, &nodev1.ReplicaRequest{
+			ClusterId: status.ClusterId, ShardId: testedShard, ReplicaId: findReplica(status, testedShard).ReplicaId,
+		})
+		require.NoError(s.t, err)
+		_, err = chunks.Recv()
+		require.NoError(s.t, err)
 	})
 }
