@@ -16,6 +16,7 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -90,6 +91,8 @@ func (d *dataCommand) executeRequest(message *onelogv1.Request) (*onelogv1.Respo
 	}
 	ctx, cancel := context.WithTimeout(d.Context(), d.timeout)
 	defer cancel()
+	// A repeat that starts within the retention must count as such, however long connecting takes.
+	ctx = router.WithHistory(ctx, router.History{StartTime: time.Now()})
 	if d.client == nil {
 		config, err := d.getClientConfig()
 		if err != nil {

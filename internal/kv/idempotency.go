@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -14,24 +15,24 @@ import (
 // evaluateIdempotent keeps a fingerprint of the operations, and the response,
 // as the value of an expiring record.
 //
-// A record counts for a call that started within its retention. It stays stored for a grace period
-// beyond that, until the retry deadline of every such call. Its version is 1 more than that period in milliseconds.
+// A record counts, and is never replaced, until it expires. That is a grace period after its retention, when the retry deadline
+// of every call that started within the retention has passed. Its version is 1 more than that period in milliseconds.
 func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
 	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
 	graceMs := uint64(request.GetRetryDurationMs(task.Request.Idempotency))
 	callStart := e.time.ToRetention(e.getCallStart(task.Request, graceMs))
 	for _, stored := range scratch.records[index:] {
-		if !e.isRetained(stored, callStart) {
+		if !e.isStored(stored) {
 			continue
 		}
-		if encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:]); matches {
-			if response := decodeResponse(encoded); fitsOperations(response, index) {
-				return response
-			}
+		if refusal := e.checkReplacement(task.Request); refusal != nil {
+			return refusal
 		}
-		return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH,
-			"the idempotency key was already used with other parameters")
+		response := decodeResult(stored, fingerprint, index)
+		// An imported record names no grace period.
+		response.IsPastRetention = callStart+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
+		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
 		return refusal
@@ -47,10 +48,28 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	return response
 }
 
-// isRetained reports whether an idempotency record counts for a call that started at the retention time callStart.
-func (e *Evaluator) isRetained(stored keyspace.Record, callStart uint64) bool {
-	now := e.time.GetRetention()
-	return stored.Version != 0 && !stored.IsExpired(now) && min(callStart, now)+stored.Version <= stored.ExpiresAt
+// isStored reports whether an idempotency record exists and has not expired.
+func (e *Evaluator) isStored(stored keyspace.Record) bool {
+	return stored.Version != 0 && !e.time.HasExpired(keyspace.KindIdempotency, stored)
+}
+
+// decodeResult returns the response of an idempotency record to a request with operationCount operations.
+func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, operationCount int) *onelogv1.Response {
+	if encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:]); matches {
+		if response := decodeResponse(encoded); fitsOperations(response, operationCount) {
+			return response
+		}
+	}
+	return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was already used with other parameters")
+}
+
+// checkReplacement refuses an attempt that has found a record, if the record of an earlier
+// attempt may have expired. The one that it has found can then be that of a later write.
+func (e *Evaluator) checkReplacement(message *onelogv1.Request) *onelogv1.Response {
+	if message.RetryDeadlineMs > e.time.Deadline-min(e.time.Deadline, request.GetRetentionMs(message.Idempotency)) && !e.precedesRewind(message) {
+		return nil
+	}
+	return e.checkRetryDeadline(message)
 }
 
 // getCallStart returns the deadline time at which the caller made the first attempt, by its own estimate of cluster time.

@@ -32,7 +32,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	if isResult {
 		kind, next.ExpiresAt = keyspace.KindIdempotency, e.convertRetention(next.ExpiresAt)
 	}
-	if e.time.HasExpired(kind, current) || isResult && !e.isRetained(current, e.time.GetRetention()) {
+	if e.time.HasExpired(kind, current) {
 		current = keyspace.Record{}
 	}
 	// A caller may already have seen an existing idempotency record.

@@ -121,9 +121,13 @@ func (e *Evaluator) checkRetryDeadline(message *onelogv1.Request) *onelogv1.Resp
 	if message.RetryDeadlineMs == 0 {
 		return nil
 	}
+	return e.checkExpiry("retry_deadline_ms", message.RetryDeadlineMs, message.RetryTimeEpoch, e.precedesRewind(message))
+}
+
+// precedesRewind reports whether shard time may have been set back since the retry deadline of message was chosen.
+func (e *Evaluator) precedesRewind(message *onelogv1.Request) bool {
 	bound := e.time.RewindBound
-	isRewound := bound != nil && message.RetryTimeEpoch <= bound.LastVersion && message.RetryDeadlineMs <= bound.TimeMs+maxSessionLifetimeMs
-	return e.checkExpiry("retry_deadline_ms", message.RetryDeadlineMs, message.RetryTimeEpoch, isRewound)
+	return bound != nil && message.RetryTimeEpoch <= bound.LastVersion && message.RetryDeadlineMs <= bound.TimeMs+maxSessionLifetimeMs
 }
 
 func (e *Evaluator) checkExpiry(field string, expiresAt, epoch uint64, isRewound bool) (response *onelogv1.Response) {

@@ -150,7 +150,8 @@ func TestIdempotency_ExpiresAfterItsRetentionInMeasuredTime(t *testing.T) {
 		// A follower measures the time until it becomes leader.
 		shard.state.ObserveTime(shard.GetElapsedMilli())
 		shard.stepClock(stepMs)
-		shard.now += hourMs - 1
+		// The grace period is a quarter of the retention.
+		shard.now += hourMs + hourMs/4 - 1
 		shard.evaluator = NewEvaluator(shard.state, shard)
 		require.EqualValues(t, 1, shard.applyPayment("payment", hourMs))
 		shard.applyAll()
@@ -254,5 +255,10 @@ func TestExpiry_CountsFromTheRequestWhenItsEntryWasOpenedEarlier(t *testing.T) {
 	shard.applyAll()
 	shard.now++
 	require.False(t, shard.isPresent("lease"))
+	shard.applyAll()
+	shard.now += minGraceMs - 1
+	require.EqualValues(t, 1, shard.applyPayment("payment", 1000))
+	shard.applyAll()
+	shard.now++
 	require.EqualValues(t, 2, shard.applyPayment("payment", 1000))
 }

@@ -71,6 +71,8 @@ type call struct {
 	sequence uint64
 	// expiresAt is 0 unless the router supplies the session.
 	expiresAt time.Duration
+	// retryOrigin is the start of the caller's call, from which the retry deadline counts. It can be negative.
+	retryOrigin time.Duration
 	// repeatableUntil is 0 unless the leader may be of a release that ignores the retry deadline.
 	repeatableUntil time.Duration
 	// deadline is that of ctx, or 0.
@@ -132,9 +134,15 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 		c.retryDurationMs = request.GetRetryDurationMs(message.Idempotency)
 		capacity += maxRetryDeadlineSize
 	}
-	if message.Idempotency != nil && !r.table.Load().checksRetryDeadlines {
-		// The other half of the retention covers the delay of the last attempt.
-		c.repeatableUntil = now + time.Duration(request.GetRetentionMs(message.Idempotency))*time.Millisecond/2
+	if message.Idempotency != nil && !c.isRead {
+		c.retryOrigin = now
+		if history, found := ctx.Value(historyKey{}).(History); found {
+			c.retryOrigin, c.isUnknown = history.StartTime.Sub(r.startTime), history.IsUnknown
+		}
+		if !r.table.Load().checksRetryDeadlines {
+			// The other half of the retention covers the delay of the last attempt.
+			c.repeatableUntil = max(c.retryOrigin+time.Duration(request.GetRetentionMs(message.Idempotency))*time.Millisecond/2, 1)
+		}
 	}
 	c.encoded, c.requestSize = make([]byte, size, capacity), size
 	// Marshaling into a buffer of the right size cannot fail.
@@ -204,6 +212,10 @@ func getBackoff(failureCount int32, limit time.Duration) time.Duration {
 // taken effect. A refusal describes its own attempt only, so it stays unknown
 // unless every attempt gets the same refusal.
 func KeepUnknown(response *onelogv1.Response) {
+	if response.IsPastRetention {
+		*response = onelogv1.Response{Id: response.Id, Outcome: request.Unknown, Error: request.NewError(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+			"the call started after the retention of the idempotency key, so an unanswered attempt can execute when the stored result expires")}
+	}
 	if response.Error != nil {
 		// The caller must not renew the session.
 		response.Error.ShardTime = nil

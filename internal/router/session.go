@@ -28,7 +28,7 @@ func (s *shard) appendExpiry(c *call) {
 	if c.expiresAt != 0 {
 		c.appendSession(s.newSession(c, clusterStartMs))
 	} else if c.retryDurationMs != 0 {
-		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryDeadlineField, uint64(max(clusterStartMs+c.startedAt.Milliseconds(), 0))+uint64(c.retryDurationMs))
+		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryDeadlineField, uint64(max(clusterStartMs+c.retryOrigin.Milliseconds(), 0))+uint64(c.retryDurationMs))
 		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryTimeEpochField, s.timeEpoch)
 	}
 }

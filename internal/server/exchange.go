@@ -65,7 +65,7 @@ func (e *exchange) Reply(response *onelogv1.Response) {
 	}
 	isUnknown := e.isUnknown || response.Outcome == request.Unknown && !request.IsRead(e.message)
 	switch requiredSize := response.Error.RequiredResultSize; {
-	case !e.isUnknown && e.renewDeadline(e.message, response, e.batch.view, e.shard, e.batch.queue.server.getUptime()-e.batch.sentAt):
+	case !e.isUnknown && e.renewDeadline(e.message, response, e.batch.queue.server, e.batch.view, e.shard):
 		e.startAttempt()
 	case requiredSize != 0 && (e.clientLimit == 0 || requiredSize <= e.clientLimit):
 		e.isUnknown = isUnknown
@@ -104,7 +104,7 @@ func (e *exchange) startAttempt() {
 	}
 	e.limitForwarded(e.message, e.clientLimit)
 	ctx, cancel := context.WithTimeout(e.batch.ctx, timeout)
-	e.batch.view.router.Submit(ctx, e.message, func(forwarded *onelogv1.Response) {
+	e.batch.view.router.Submit(e.addHistory(ctx, e.message, s, e.isUnknown), e.message, func(forwarded *onelogv1.Response) {
 		cancel()
 		e.Reply(detachResponse(forwarded))
 	})

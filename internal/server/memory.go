@@ -80,6 +80,7 @@ type lease struct {
 	connection               *connection
 	inputBytes, requestBytes int64
 	reservation
+	retryDeadline
 	// responses has capacity 1.
 	responses chan *onelogv1.Response
 
@@ -94,6 +95,7 @@ type leaseKey struct{}
 func startLease(ctx context.Context, c *connection) (context.Context, *lease) {
 	c.beginRequest()
 	l := &lease{connection: c, reservation: reservation{account: c.memory.Results}, responses: make(chan *onelogv1.Response, 1)}
+	l.arrivedAt = c.listener.server.pauses.getEarliestArrival()
 	return context.WithValue(ctx, leaseKey{}, l), l
 }
 

@@ -1,34 +1,66 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // retryDeadline gives all attempts that this node makes for a request the same
 // Request.retry_deadline_ms, unless the caller has set one.
-type retryDeadline struct{ remainingRenewalCount uint8 }
+type retryDeadline struct {
+	// arrivedAt is the server's uptime from which the deadline counts.
+	arrivedAt             time.Duration
+	remainingRenewalCount uint8
+}
 
-func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, node Node, view *clusterView, shard uint32) {
+func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server, view *clusterView, shard uint32) {
 	if request.NeedsRetryDeadline(message) {
 		d.remainingRenewalCount = request.MaxRenewalCount
-		message.RetryDeadlineMs = node.GetClusterTime() + uint64(request.GetRetryDurationMs(message.Idempotency))
-		message.RetryTimeEpoch = view.timeEpochs[shard].Load()
+		d.setDeadline(message, s, s.config.Node.GetClusterTime(), view.timeEpochs[shard].Load())
 	}
 }
 
-// renewDeadline reports whether the shard has refused the deadline, and message now has one from the shard's time. elapsed is
-// the age of the request. response must have passed router.KeepUnknown if an earlier attempt may have taken effect.
-func (d *retryDeadline) renewDeadline(message *onelogv1.Request, response *onelogv1.Response, view *clusterView, shard uint32, elapsed time.Duration) bool {
+// renewDeadline reports whether the shard has refused the deadline, and message now has one from the shard's time.
+// response must have passed router.KeepUnknown if an earlier attempt may have taken effect.
+func (d *retryDeadline) renewDeadline(message *onelogv1.Request, response *onelogv1.Response, s *Server, view *clusterView, shard uint32) bool {
 	shardTime := response.Error.GetShardTime()
 	if shardTime == nil || d.remainingRenewalCount == 0 {
 		return false
 	}
 	d.remainingRenewalCount--
 	view.timeEpochs[shard].Store(shardTime.Epoch)
-	message.RetryDeadlineMs = shardTime.TimeMs - uint64(elapsed.Milliseconds()) + uint64(request.GetRetryDurationMs(message.Idempotency))
-	message.RetryTimeEpoch = shardTime.Epoch
+	d.setDeadline(message, s, shardTime.TimeMs, shardTime.Epoch)
 	return true
+}
+
+func (d *retryDeadline) setDeadline(message *onelogv1.Request, s *Server, nowMs, epoch uint64) {
+	ageMs := uint64((s.getUptime() - d.arrivedAt).Milliseconds())
+	message.RetryDeadlineMs, message.RetryTimeEpoch = nowMs-min(nowMs, ageMs)+uint64(request.GetRetryDurationMs(message.Idempotency)), epoch
+}
+
+// addHistory returns the context in which the router continues the call of message.
+func (d *retryDeadline) addHistory(ctx context.Context, message *onelogv1.Request, s *Server, isUnknown bool) context.Context {
+	if message.Idempotency == nil {
+		return ctx
+	}
+	return router.WithHistory(ctx, router.History{StartTime: s.startTime.Add(d.arrivedAt), IsUnknown: isUnknown})
+}
+
+// coverUndatedRetries keeps the result of a stream's request for as long as its client may retry it. Without a retry
+// deadline, which clients and nodes of format versions 1 and 2 never send, each retry looks like a new call.
+func coverUndatedRetries(message *onelogv1.Request) {
+	if !request.NeedsRetryDeadline(message) {
+		return
+	}
+	retryMs := uint64(request.MaxRetryDuration.Milliseconds())
+	if message.TimeoutMs != 0 {
+		retryMs = min(retryMs, uint64(message.TimeoutMs))
+	}
+	if graceMs := uint64(request.GetRetryDurationMs(message.Idempotency)); retryMs > graceMs {
+		message.Idempotency.RetentionMs += retryMs - graceMs
+	}
 }

@@ -79,6 +79,8 @@ type Server struct {
 	group, framedConnections sync.WaitGroup
 
 	startTime time.Time
+	pauses    *pauseMeter
+	closed    chan struct{}
 	// A request holds bytes of pools while it is forwarded, and its copy needs bytes of the leader's
 	// forwardedPools. With one set of pools, nodes that forward to each other or to themselves would deadlock.
 	pools, forwardedPools budget.Pools
@@ -103,18 +105,22 @@ func New(config Config) *Server {
 	pools := budget.NewPools(config.MemoryBudget)
 	forwardedPools := pools.NewFraction(forwardedPoolDivisor)
 	draining, startDraining := context.WithCancel(context.Background())
-	return &Server{
+	s := &Server{
 		config:           config,
 		metrics:          newMetrics(config.Registry, pools, forwardedPools, config.Node),
 		draining:         draining,
 		startDraining:    startDraining,
 		startTime:        time.Now(),
+		pauses:           newPauseMeter(),
+		closed:           make(chan struct{}),
 		pools:            pools,
 		forwardedPools:   forwardedPools,
 		callBytes:        semaphore.NewWeighted(overheadBudget),
 		connections:      map[*clientSocket]*connection{},
 		connectionClosed: make(chan struct{}, 1),
 	}
+	s.group.Go(s.samplePauses)
+	return s
 }
 
 // GetChargedBytes returns the memory that requests hold.
@@ -128,7 +134,10 @@ func (s *Server) getUptime() time.Duration { return time.Since(s.startTime) + 1 
 // Close ends forwarding. Call it after the gRPC and HTTP servers have stopped.
 func (s *Server) Close() {
 	s.viewMutex.Lock()
-	s.isClosed = true
+	if !s.isClosed {
+		s.isClosed = true
+		close(s.closed)
+	}
 	s.viewMutex.Unlock()
 	if view := s.view.Load(); view != nil {
 		view.router.Close()
@@ -182,14 +191,12 @@ func (s *Server) executeRequest(ctx context.Context, view *clusterView, principa
 	defer s.unaryCount.Add(-1)
 	l := getLease(ctx)
 	defer l.releaseResults()
-	var deadline retryDeadline
-	startTime := s.getUptime()
-	deadline.initializeDeadline(message, s.config.Node, view, shard)
-	response := s.attemptRequest(ctx, l, view, shard, message)
+	l.initializeDeadline(message, s, view, shard)
+	response := s.attemptRequest(ctx, l, view, shard, message, false)
 	for response.Error != nil {
-		if deadline.renewDeadline(message, response, view, shard, s.getUptime()-startTime) {
+		if l.renewDeadline(message, response, s, view, shard) {
 			message.MaxResultSize = 0
-			response = s.attemptRequest(ctx, l, view, shard, message)
+			response = s.attemptRequest(ctx, l, view, shard, message, false)
 			continue
 		}
 		size := int(response.Error.RequiredResultSize)
@@ -201,18 +208,18 @@ func (s *Server) executeRequest(ctx context.Context, view *clusterView, principa
 			return mergeResponses(message, response, request.NewRefusal(0, newMemoryError(err)))
 		}
 		l.size, message.MaxResultSize = size, 0
-		response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message))
+		response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message, response.Outcome == request.Unknown))
 	}
 	return response
 }
 
-// attemptRequest tries the local node and then the leader.
-func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView, shard uint32, message *onelogv1.Request) *onelogv1.Response {
+// attemptRequest tries the local node and then the leader. isUnknown is set if an earlier attempt may have taken effect.
+func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView, shard uint32, message *onelogv1.Request, isUnknown bool) *onelogv1.Response {
 	ctx, cancel := clock.WithDefaultTimeout(ctx, defaultTimeout)
 	defer cancel()
 	needsLeader := !request.IsRead(message) || request.GetConsistency(message) == onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	if needsLeader && view.isLedElsewhere(shard) {
-		return s.forwardRequest(ctx, l, view, message)
+		return s.forwardRequest(ctx, l, view, message, isUnknown)
 	}
 	s.config.Node.Submit([]node.Call{{
 		Shard: shard, Request: message, Sink: l, Account: l.account, ReservedSize: l.size, Context: ctx, ClientLoad: uint32(s.unaryCount.Load()),
@@ -225,7 +232,7 @@ func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView
 		if local.Error.LeaderNodeId != 0 {
 			view.redirectTimes[shard].Store(new(time.Now()))
 		}
-		return mergeResponses(message, local, s.forwardRequest(ctx, l, view, message))
+		return mergeResponses(message, local, s.forwardRequest(ctx, l, view, message, isUnknown || local.Outcome == request.Unknown))
 	case <-ctx.Done():
 		response := request.NewRefusal(0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v: no response for shard %d", ctx.Err(), shard))
 		if !request.IsRead(message) {
@@ -235,10 +242,10 @@ func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView
 	}
 }
 
-func (s *Server) forwardRequest(ctx context.Context, l *lease, view *clusterView, message *onelogv1.Request) *onelogv1.Response {
+func (s *Server) forwardRequest(ctx context.Context, l *lease, view *clusterView, message *onelogv1.Request, isUnknown bool) *onelogv1.Response {
 	s.metrics.forwardedCount.Inc()
 	l.limitForwarded(message, 0)
-	response := detachResponse(view.router.Do(ctx, message))
+	response := detachResponse(view.router.Do(l.addHistory(ctx, message, s, isUnknown), message))
 	l.chargeResponse(response)
 	return response
 }

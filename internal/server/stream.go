@@ -170,7 +170,9 @@ func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure 
 		e.startTime = now
 	}
 	if e.shard, failure = r.caller.admitRequest(e.batch.view, e.message); failure == nil {
-		e.initializeDeadline(e.message, r.server.config.Node, e.batch.view, e.shard)
+		coverUndatedRetries(e.message)
+		e.arrivedAt = min(r.arrivedAt, e.batch.sentAt)
+		e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)
 	}
 	return failure
 }

@@ -9,4 +9,24 @@ var exactlyOnceMutations = []mutation{
 		replacements: []replacement{{"internal/router/certificate.go", "a.isCurrent() && c.isUnknown", "false"}},
 		tests:        []testName{{"test/api", "TestSessionWrite_IsNotRetriedUnderAnotherCertificateName"}},
 	},
+	{
+		name:         "record_of_later_write_answers",
+		replacements: []replacement{{"internal/kv/idempotency.go", "e.checkReplacement(task.Request); refusal != nil", "e.checkReplacement(task.Request); false"}},
+		tests:        []testName{{"internal/kv", "TestIdempotency_GivesNoCallTheResultOfALaterWrite"}},
+	},
+	{
+		name:         "result_past_retention_is_definite",
+		replacements: []replacement{{"internal/router/call.go", "if response.IsPastRetention {", "if false {"}},
+		tests:        []testName{{"internal/server", "TestResultPastItsRetention_IsDefiniteOnlyWithoutAnUnknownAttempt"}},
+	},
+	{
+		name:         "request_dated_after_its_body",
+		replacements: []replacement{{"internal/server/retry_deadline.go", "nowMs-min(nowMs, ageMs)", "nowMs-min(0, ageMs)"}},
+		tests:        []testName{{"internal/server", "TestHTTP_CountsTheRetryDeadlineFromTheHeaders"}},
+	},
+	{
+		name:         "router_ignores_local_attempt",
+		replacements: []replacement{{"internal/router/call.go", "(History); found", "(History); found && false"}},
+		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},
+	},
 }

@@ -1,0 +1,21 @@
+package router
+
+import (
+	"context"
+	"time"
+)
+
+// History is what happened to a write with an idempotency key before it reached the router.
+type History struct {
+	// StartTime is the start of the call, and has a monotonic reading.
+	StartTime time.Time
+	// IsUnknown is set if an earlier attempt may have taken effect.
+	IsUnknown bool
+}
+
+type historyKey struct{}
+
+// WithHistory returns the context for a call that continues history.
+func WithHistory(ctx context.Context, history History) context.Context {
+	return context.WithValue(ctx, historyKey{}, history)
+}

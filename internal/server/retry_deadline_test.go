@@ -1,0 +1,98 @@
+package server_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const minRetryDuration = 30 * time.Second
+
+func newIdempotentBatch(retention, timeout time.Duration) *onelogv1.RequestBatch {
+	batch := newBatch(request.Put, 1)
+	batch.Requests[0].Idempotency = &onelogv1.Idempotency{Key: testKey, RetentionMs: uint64(retention.Milliseconds())}
+	batch.Requests[0].TimeoutMs = uint32(timeout.Milliseconds())
+	return batch
+}
+
+func TestHTTP_CountsTheRetryDeadlineFromTheHeaders(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		body, bodyWriter := io.Pipe()
+		time.AfterFunc(20*time.Second, func() { _ = bodyWriter.Close() })
+		put, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://node1/v1/kv/key", body)
+		require.NoError(t, err)
+		put.Header = http.Header{"Idempotency-Key": {"pay"}, "Idempotency-Retention": {"5s"}}
+		expectedMs := c.Nodes[1].GetClusterTime() + uint64(minRetryDuration.Milliseconds())
+		response, err := c.NewHTTPClient().Do(put)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.InDelta(t, expectedMs, c.TakeWrites()[0].Request.RetryDeadlineMs, 500)
+	})
+}
+
+func TestStream_KeepsAResultWhileAClientWithoutRetryDeadlineMayRetry(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+		for timeout, retryDuration := range map[time.Duration]time.Duration{time.Second: minRetryDuration, time.Minute: time.Minute, 0: request.MaxRetryDuration} {
+			_, _ = exchangeBatch(t, open(t.Context(), 1), newIdempotentBatch(time.Second, timeout), 0)
+			retention := time.Duration(c.TakeWrites()[0].Request.Idempotency.RetentionMs) * time.Millisecond
+			require.Equal(t, time.Second+retryDuration, retention+minRetryDuration)
+		}
+	})
+}
+
+// runWithUnaryAndStream runs a test whose write is a put with a retention of 4 s, which it sends to node 1.
+func runWithUnaryAndStream(t *testing.T, test func(t *testing.T, c *servertest.Cluster, sendWrite func() *onelogv1.Response)) {
+	const retention, timeout = 4 * time.Second, 10 * time.Second
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+		test(t, c, func() *onelogv1.Response {
+			responses, _ := exchangeBatch(t, open(t.Context(), 1), newIdempotentBatch(retention, timeout), 0)
+			return responses[0]
+		})
+	})
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		test(t, c, func() *onelogv1.Response {
+			response, err := c.NewStub(1).Put(t.Context(), &onelogv1.PutRequest{Key: testKey, Idempotency: newIdempotentBatch(retention, 0).Requests[0].Idempotency})
+			if err != nil {
+				return getDetail(t, err)
+			}
+			return response
+		})
+	})
+}
+
+// A leader of format version 2 ignores the retry deadline.
+func TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt(t *testing.T) {
+	runWithUnaryAndStream(t, func(t *testing.T, c *servertest.Cluster, sendWrite func() *onelogv1.Response) {
+		topology := c.Topology.Load().CloneVT()
+		topology.FormatVersion = 2
+		c.Topology.Store(topology)
+		c.SetHandler(func(a servertest.Attempt) {
+			c.SetHandler(servertest.NewLeaderHandler(2))
+			time.AfterFunc(3*time.Second, func() { a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0) })
+		})
+		require.Equal(t, request.Unknown, sendWrite().Outcome)
+		require.Len(t, c.TakeWrites(), 1)
+	})
+}
+
+func TestResultPastItsRetention_IsDefiniteOnlyWithoutAnUnknownAttempt(t *testing.T) {
+	runWithUnaryAndStream(t, func(t *testing.T, c *servertest.Cluster, sendWrite func() *onelogv1.Response) {
+		replayResult := func(a servertest.Attempt) {
+			a.Reply(&onelogv1.Response{Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1}}, IsPastRetention: true})
+		}
+		c.SetHandler(replayResult)
+		require.Equal(t, request.Applied, sendWrite().Outcome)
+		c.SetHandler(func(a servertest.Attempt) {
+			c.SetHandler(replayResult)
+			a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
+		})
+		require.Equal(t, request.Unknown, sendWrite().Outcome)
+	})
+}
