@@ -23,6 +23,8 @@ const (
 	tagFence byte = 3
 	// tagNoFence removes the import fence.
 	tagNoFence byte = 4
+	// tagGrace replaces the grace bound of one class. It needs format version 4.
+	tagGrace byte = 5
 )
 
 // effect is one change of a shard's state. Only the fields of its tag are valid.
@@ -36,6 +38,8 @@ type effect struct {
 
 	fence       *nodev1.ImportFence
 	lastVersion uint64
+
+	graceBound *nodev1.GraceBound
 }
 
 func appendEntryHeader(entry []byte, time *shardtime.Time, setsLag bool) []byte {
@@ -65,6 +69,10 @@ func appendResultEffect(entry []byte, result *effect, shardTime uint64) []byte {
 func appendFenceEffect(entry []byte, fence *nodev1.ImportFence, lastVersion uint64) []byte {
 	entry = binary.LittleEndian.AppendUint64(append(entry, tagFence), fence.ImportId)
 	return binary.AppendUvarint(binary.AppendUvarint(entry, fence.Version), lastVersion)
+}
+
+func appendGraceEffect(entry []byte, bound *nodev1.GraceBound) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(entry, tagGrace), bound.GraceMs), bound.RetentionEndMs)
 }
 
 // entryReader iterates over the effects of an entry.
@@ -107,6 +115,8 @@ func (r *entryReader) readEffect(next *effect) bool {
 		next.lastVersion = r.decoder.ReadUvarint()
 	case tagNoFence:
 		next.fence, next.lastVersion = nil, 0
+	case tagGrace:
+		next.graceBound = &nodev1.GraceBound{GraceMs: r.decoder.ReadUvarint(), RetentionEndMs: r.decoder.ReadUvarint()}
 	default:
 		r.decoder.Fail()
 	}

@@ -48,6 +48,8 @@ type Evaluator struct {
 	// time since, until measuredAt. Retentions count from it.
 	measuredTime uint64
 	measuredAt   int64
+	// beforeOutage is the time of the last entry after which retention time stood still for minOutageMs, or zero.
+	beforeOutage shardtime.Time
 	// ttlStart is the time of the current request, which may be later than that of the open entry.
 	ttlStart        uint64
 	clockBounds     clock.Bounds
@@ -55,6 +57,7 @@ type Evaluator struct {
 	lastVersion     uint64
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
+	graceBounds graceBounds
 	// overflowExpiry is the expiry of the session of overflowClientID, proposals included.
 	overflowExpiry uint64
 	// The open entry has the number sealedCount.
@@ -74,6 +77,7 @@ func NewEvaluator(state *State, host Host) *Evaluator {
 		measuredAt:     state.observedAt,
 		lastVersion:    state.lastVersion,
 		importFence:    state.importFence,
+		graceBounds:    state.graceBounds,
 		overflowExpiry: state.sessions.getOverflowExpiry(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -21,7 +22,7 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
 	graceMs := uint64(request.GetRetryDurationMs(task.Request.Idempotency))
-	callStart := e.time.ToRetention(e.getCallStart(task.Request, graceMs))
+	callStart := e.getCallStart(task.Request, graceMs)
 	for _, stored := range scratch.records[index:] {
 		if !e.isStored(stored) {
 			continue
@@ -37,6 +38,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
 		return refusal
 	}
+	if refusal := e.checkGraceBounds(callStart, graceMs); refusal != nil {
+		return refusal
+	}
 	response := e.executeRequest(task, scratch)
 	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
@@ -45,6 +49,7 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		index++
 	}
 	e.addRecord(task, index, scratch)
+	e.coverRecord(expiresAt, graceMs)
 	return response
 }
 
@@ -72,13 +77,20 @@ func (e *Evaluator) checkReplacement(message *onelogv1.Request) *onelogv1.Respon
 	return e.checkRetryDeadline(message)
 }
 
-// getCallStart returns the deadline time at which the caller made the first attempt, by its own estimate of cluster time.
+// getCallStart returns a retention time that is not after the caller's first attempt, by the caller's estimate of cluster time.
 func (e *Evaluator) getCallStart(message *onelogv1.Request, retryDurationMs uint64) uint64 {
 	if message.RetryDeadlineMs == 0 {
-		return e.time.Deadline
+		return e.time.GetRetention()
 	}
+	start := message.RetryDeadlineMs - min(message.RetryDeadlineMs, retryDurationMs)
+	// The present lag includes an outage that may have followed the start.
+	return max(getEarliestRetention(&e.time, start), getEarliestRetention(&e.beforeOutage, min(start, e.beforeOutage.Deadline)))
+}
+
+// getEarliestRetention converts a deadline time with the lag of time, which has only grown since then.
+func getEarliestRetention(time *shardtime.Time, deadline uint64) uint64 {
 	// The retention time of an earlier instant would be negative.
-	return max(message.RetryDeadlineMs, retryDurationMs+uint64(max(e.time.RetentionLag, 0))) - retryDurationMs
+	return time.ToRetention(max(deadline, uint64(max(time.RetentionLag, 0))))
 }
 
 // computeFingerprint is stored, so it uses its own encoding: protobuf's is not canonical.

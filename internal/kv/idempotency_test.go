@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -58,4 +60,80 @@ func TestIdempotency_GivesNoCallTheResultOfALaterWrite(t *testing.T) {
 		require.Equal(t, 1+laterDelta, shard.applyAttempt(0, shard.startCall("payment", laterDelta, shortRetentionMs)).Results[0].Counter)
 		requireError(t, shard.applyAttempt(0, call), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 	}
+}
+
+func TestRepeat_WithALongerRetentionIsRefusedOnceTheRecordMayHaveExpired(t *testing.T) {
+	shard := newTimedShard(t)
+	shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
+	repeat := shard.startCall("payment", 1, 0)
+	shard.flushAll()
+	shard.restartShard()
+	require.EqualValues(t, 1, shard.applyAttempt(minGraceMs, repeat).Results[0].Counter)
+	requireError(t, shard.applyAttempt(shortRetentionMs, repeat), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+
+	shard.now++
+	later := shard.startCall("other", 1, 0)
+	require.EqualValues(t, 2, shard.applyAttempt(hourMs/2, later).Results[0].Counter, "no short retention covers the start of this call")
+}
+
+func TestRepeat_IsAppliedAtMostOnceWithAnyRetentions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shard := newTimedShard(t)
+		durations := rapid.SampledFrom([]uint64{1, 3000, 29_000, 130_000, 200_000, hourMs / 4, hourMs, 24 * hourMs})
+		// calls have started within the retention of the first, which ends at retentionEnd.
+		var calls []*onelogv1.Request
+		var counter int64
+		var retentionEnd uint64
+		startPayment := func(t *rapid.T) {
+			retentionMs := durations.Draw(t, "retention")
+			calls, retentionEnd = []*onelogv1.Request{shard.startCall(fmt.Sprint(len(shard.log)), 1, retentionMs)}, shard.now+retentionMs
+			counter = shard.applyAttempt(0, calls[0]).Results[0].Counter
+		}
+		startPayment(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"payment": startPayment,
+			"repeat": func(t *rapid.T) {
+				if shard.now < retentionEnd {
+					calls = append(calls, shard.startCall(string(calls[0].Idempotency.Key), 1, durations.Draw(t, "retention")))
+				}
+			},
+			"attempt": func(t *rapid.T) {
+				if response := shard.applyAttempt(0, rapid.SampledFrom(calls).Draw(t, "call")); response.Outcome != request.Unknown {
+					require.Equal(t, counter, response.Results[0].Counter)
+				}
+			},
+			"other": func(t *rapid.T) {
+				shard.applyAttempt(0, shard.startCall(fmt.Sprint(len(shard.log)), 0, durations.Draw(t, "retention")))
+			},
+			"wait":    func(t *rapid.T) { shard.now += durations.Draw(t, "duration") },
+			"flush":   func(*rapid.T) { shard.advanceFlush() },
+			"restart": func(*rapid.T) { shard.restartShard() },
+		})
+	})
+}
+
+// No record expires during an outage, so short grace periods do not end the calls that wait through it.
+func TestCall_OutlastsAnOutageBesideShortRetentions(t *testing.T) {
+	shard := newTimedShard(t)
+	shard.applyAttempt(0, shard.startCall("token", 1, shortRetentionMs))
+	call := shard.startCall("payment", 1, 0)
+	shard.stepClock(hourMs / 2)
+	shard.restartShard()
+	require.Nil(t, shard.applyAttempt(0, call).Error)
+}
+
+func TestRepeat_OfAnImportedRecordIsRefusedOnceThatMayHaveExpired(t *testing.T) {
+	shard := newTimedShard(t)
+	repeat := shard.startCall("payment", 1, 0)
+	put := buildPut(string(repeat.Operations[0].Key), []byte("result"), 0)
+	put.Operations[0].ExpiresAtMs, put.Operations[0].Imported = shard.now+shortRetentionMs+minGraceMs, &onelogv1.Imported{Version: 1, IdempotencyKey: []byte("payment")}
+	shard.applyAttempt(0, put)
+	requireError(t, shard.applyAttempt(shortRetentionMs+minGraceMs, repeat), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+}
+
+func TestGraceBound_NeedsFormatVersion4(t *testing.T) {
+	shard := newTimedShard(t)
+	shard.formatVersion = 3
+	shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
+	require.Empty(t, shard.state.Export().GraceBounds)
 }

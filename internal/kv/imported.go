@@ -47,6 +47,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	case isResult:
 		// The exported expiry includes the grace period.
 		next.Version = 1
+		e.coverImportedRecord(next.ExpiresAt)
 	default:
 		next.Version = e.assignImportedVersion(operation, current.Version, next.ExpiresAt)
 	}

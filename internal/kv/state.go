@@ -40,6 +40,7 @@ type State struct {
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
 	sessions    sessionTable
+	graceBounds graceBounds
 }
 
 // NewState returns the state that follows a flush or a snapshot.
@@ -57,6 +58,7 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		lastVersion: applied.LastVersion,
 		importFence: applied.ImportFence,
 		sessions:    sessions,
+		graceBounds: applied.GraceBounds,
 	}, nil
 }
 
@@ -71,6 +73,9 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 		switch next.tag {
 		case tagResult:
 			s.sessions.applyResult(&next, s.time.Deadline)
+			continue
+		case tagGrace:
+			s.graceBounds = s.graceBounds.replaceBound(next.graceBound)
 			continue
 		case tagFence, tagNoFence:
 			s.importFence, s.lastVersion = next.fence, max(s.lastVersion, next.lastVersion)
@@ -118,6 +123,7 @@ func (s *State) Export() *nodev1.AppliedState {
 		LastExpiryMs:   s.expiries.last,
 		LastVersion:    s.lastVersion,
 		ImportFence:    s.importFence,
+		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
 	}
 }

@@ -12,6 +12,9 @@ import (
 // maxRewindCount bounds a shard's state. At the limit, deadline time stands still instead.
 const maxRewindCount = 16
 
+// minOutageMs tells an outage from the jitter of cluster time.
+const minOutageMs = 1000
+
 // Host is the node of an Evaluator.
 type Host interface {
 	// GetElapsedMilli returns monotonic milliseconds.
@@ -63,7 +66,7 @@ func (e *Evaluator) getTTLStart(task *Task, now uint64) uint64 {
 func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
 	time, elapsed := &e.time, e.host.GetElapsedMilli()
 	e.measuredTime, e.measuredAt = e.getMeasuredTime(), elapsed
-	isFirstEntry := time.Deadline == 0
+	previous, isFirstEntry := *time, time.Deadline == 0
 	rewinds := now != 0 && now+clock.MaxDeviationMs < time.Deadline && CanRewind(time, e.host)
 	if rewinds {
 		e.lastVersion++
@@ -79,6 +82,11 @@ func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
 		return false
 	}
 	lag := int64(time.Deadline - e.measuredTime)
+	if rewinds {
+		e.beforeOutage = shardtime.Time{}
+	} else if lag >= time.RetentionLag+minOutageMs {
+		e.beforeOutage = previous
+	}
 	if setsLag = rewinds || lag > time.RetentionLag; setsLag {
 		time.RetentionLag = lag
 	}

@@ -11,10 +11,10 @@ const (
 	// MaxRetryDuration bounds a session's lifetime and the time until a retry deadline.
 	// The rest of MaxSessionLifetime covers the error of cluster time.
 	MaxRetryDuration = MaxSessionLifetime - 5*time.Minute
-	// Otherwise a call is retried for 1/retentionDivisor of its retention, and at least for minRetryDuration.
-	// That is also the time by which an idempotency record outlasts its retention on the disk.
+	// MinRetryDuration is the shortest time until a retry deadline, which is otherwise 1/retentionDivisor of
+	// the retention. That is also the grace period, by which an idempotency record outlasts its retention.
+	MinRetryDuration = 30 * time.Second
 	retentionDivisor = 4
-	minRetryDuration = 30 * time.Second
 	// MaxRenewalCount bounds the sessions or retry deadlines of one call while cluster time steps.
 	MaxRenewalCount = 3
 )
@@ -26,7 +26,12 @@ func GetRetentionMs(identity *onelogv1.Idempotency) uint64 {
 
 // GetRetryDurationMs returns the time from the start of a call to its Request.retry_deadline_ms.
 func GetRetryDurationMs(identity *onelogv1.Idempotency) uint32 {
-	return uint32(min(max(GetRetentionMs(identity)/retentionDivisor, uint64(minRetryDuration.Milliseconds())), uint64(MaxRetryDuration.Milliseconds())))
+	return uint32(min(max(GetRetentionMs(identity)/retentionDivisor, uint64(MinRetryDuration.Milliseconds())), uint64(MaxRetryDuration.Milliseconds())))
+}
+
+// GetMinGraceMs returns the shortest grace period of an idempotency record that expires in remainingMs.
+func GetMinGraceMs(remainingMs uint64) uint64 {
+	return uint64(GetRetryDurationMs(&onelogv1.Idempotency{RetentionMs: max(remainingMs/(retentionDivisor+1)*retentionDivisor, 1)}))
 }
 
 // NeedsRetryDeadline reports whether message is a write with an idempotency key that has no retry deadline yet.

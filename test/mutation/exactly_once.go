@@ -29,4 +29,9 @@ var exactlyOnceMutations = []mutation{
 		replacements: []replacement{{"internal/router/call.go", "(History); found", "(History); found && false"}},
 		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},
 	},
+	{
+		name:         "repeat_outlasts_shorter_grace_period",
+		replacements: []replacement{{"internal/kv/grace.go", "bound.GraceMs < graceMs &&", "false &&"}},
+		tests:        []testName{{"internal/kv", "TestRepeat_WithALongerRetentionIsRefusedOnceTheRecordMayHaveExpired"}},
+	},
 }
