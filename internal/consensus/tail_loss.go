@@ -11,7 +11,7 @@ import (
 // A replica whose log may have lost its last frames is no witness of what a majority has acknowledged,
 // until its own comparison has ended. See journal/damaged-last-frame.md.
 
-// SetTailLoss gives a new replica the state of the host's log.
+// SetTailLoss tells the replica whether the host's log may lack its end, after damage or as an old copy.
 func (g *Group) SetTailLoss(loss logstore.TailLoss) { g.activation.tailLoss = loss }
 
 // describeLogEnd returns the answer to another replica's comparison.
@@ -54,5 +54,5 @@ func describeNonWitnesses(voters []*nodev1.Member) string {
 		nodeIDs = append(nodeIDs, voter.NodeId)
 	}
 	slices.Sort(nodeIDs)
-	return fmt.Sprintf("; nodes %v do not count, because the end of their logs is damaged, and may have had acknowledged writes", nodeIDs)
+	return fmt.Sprintf("; nodes %v do not count, because the end of their logs is damaged or their directories were exchanged, so they may lack acknowledged writes", nodeIDs)
 }

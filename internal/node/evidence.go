@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -14,6 +15,8 @@ type evidence struct {
 	// Once isSubmitted, ticket covers the appends that made the disk current.
 	isSubmitted, isMarked bool
 	ticket                uint64
+	// isCreated is set if this process has created the replica, so that no exchange of directories concerns it.
+	isCreated bool
 }
 
 // updateMarker marks a shard once the state that makes its disk current is
@@ -30,6 +33,28 @@ func (w *worker) updateMarker(hosted *hostedReplica) (isPending bool) {
 		w.store.config.Marker.SetCurrent(hosted.GetShard())
 	}
 	return !e.isMarked
+}
+
+// getPossibleLoss returns whether the log may lack entries that this store has acknowledged. A former store that
+// returns is under that suspicion, because the directory was exchanged twice, and peers may have been rebuilt meanwhile.
+func (s *store) getPossibleLoss() logstore.TailLoss {
+	own, storeID := findDescriptor(s.node.LoadTopology(), s.identity.NodeId), s.identity.StoreId
+	recorded := own.GetFormerPositions()[storeID]
+	switch {
+	// The disk's own topology does not show its replacement.
+	case !s.hasQueriedTopologies():
+		return logstore.TailLossCertain
+	case recorded != nil && !s.log.ContainsPosition(logstore.Position{BootNumber: recorded.BootNumber, BootID: recorded.BootId, Offset: recorded.Offset}):
+		return logstore.TailLossCertain
+	case own != nil && (own.StoreId != storeID || own.HasReturnedStore):
+		return max(logstore.TailLossPossible, s.log.GetTailLoss())
+	}
+	return s.log.GetTailLoss()
+}
+
+func (s *store) getLogPosition() *nodev1.LogPosition {
+	position := s.log.GetPosition()
+	return &nodev1.LogPosition{BootNumber: position.BootNumber, BootId: position.BootID, Offset: position.Offset}
 }
 
 func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskRequest) (*nodev1.Empty, error) {

@@ -61,6 +61,7 @@ func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide
 
 func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) error {
 	var hardState logstore.HardState
+	isCreated := next.ReplicaId > w.getHighestReplicaID(shard)
 	delete(w.unloaded, shard)
 	if previous := w.shards[shard]; previous != nil {
 		if previous.GetID() == next.ReplicaId {
@@ -75,6 +76,9 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 	}
 	hosted, err := w.addReplica(shard, next, w.resetLog(shard, next, hardState))
 	if err == nil {
+		if hosted.evidence.isCreated = isCreated; isCreated {
+			hosted.SetTailLoss(w.store.log.GetTailLoss())
+		}
 		err = hosted.Start()
 	}
 	if err != nil {

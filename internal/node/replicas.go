@@ -38,7 +38,7 @@ func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log lo
 	s.applyPlacement(hosted)
 	w.applyDamage(hosted)
 	hosted.flush.flushedIndex = applied.Index
-	created.SetTailLoss(s.log.GetTailLoss())
+	created.SetTailLoss(s.getPossibleLoss())
 	if hosted.evidence.isMarked = s.config.Marker.IsCurrent(shardID); hosted.evidence.isMarked {
 		created.AssumeCurrent()
 	}
@@ -106,7 +106,11 @@ func (w *worker) activateReplicas() (anyPending bool) {
 		return w.getLink(nodeID).IsVerified() || (nodeID < topology.NextNodeId && findDescriptor(topology, nodeID) == nil)
 	}
 	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.hasQueriedTopologies() && w.store.ctx.Err() == nil
+	loss := w.store.getPossibleLoss()
 	for _, hosted := range w.replicas {
+		if !hosted.evidence.isCreated {
+			hosted.SetTailLoss(loss)
+		}
 		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended || w.isRevoked(hosted) {
 			continue
 		}

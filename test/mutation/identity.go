@@ -28,4 +28,14 @@ var identityMutations = []mutation{
 		replacements: []replacement{{"internal/discovery/majority.go", "2*len(unknown) < endpointCount", "2*len(unknown) <= endpointCount"}},
 		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
 	},
+	{
+		name:         "returned_store_is_witness",
+		replacements: []replacement{{"internal/node/evidence.go", "own.StoreId != storeID || own.HasReturnedStore", "false"}},
+		tests:        []testName{nameSimulationTest("TestFormerStores_AreNoWitnessesWhenTheyReturnAsOldCopies/two_recent_copies")},
+	},
+	{
+		name:         "position_of_former_store_ignored",
+		replacements: []replacement{{"internal/node/evidence.go", "case recorded != nil && ", "case false && "}},
+		tests:        []testName{nameSimulationTest("TestFormerStores_AreNoWitnessesWhenTheyReturnAsOldCopies/three_older_copies")},
+	},
 }

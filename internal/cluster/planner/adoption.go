@@ -44,14 +44,15 @@ func (n *nodeState) mayRebuild(now time.Time) bool {
 	return NeedsRebuild(n.status) && CheckReplacement(n.descriptor, n.status) == nil && (!isGivenUp || now.Sub(n.reachableSince) >= reclaimDelay)
 }
 
-// recordEvidence updates in next, a copy of the node's descriptor, what CheckReplacement reads.
+// recordEvidence updates in next, a copy of the node's descriptor, what CheckReplacement and a returned store read.
 func (n *nodeState) recordEvidence(next *nodev1.NodeDescriptor) {
 	switch {
 	case n.hasForeignStatus:
 		next.IsAddressReused = true
 	// An old copy is active until a peer rejects it, but never ready.
 	case n.isCurrent && n.isActive() && n.status.Ready:
-		next.IsAddressReused = false
+		next.IsAddressReused, next.HasReturnedStore = false, false
+		delete(next.FormerPositions, next.StoreId)
 		if location := n.status.Node.Location; location != "" {
 			next.Location = location
 		}

@@ -54,6 +54,8 @@ type nodeState struct {
 	hasForeignStatus bool
 	// reachableSince is when status last ceased to be nil.
 	reachableSince time.Time
+	// lastReady is the latest result in which the node was ready, so that its disk was no old copy.
+	lastReady *nodev1.NodeStatus
 	// full is the latest result with replicas, while the node serves.
 	full            Poll
 	topologyVersion uint64
@@ -188,6 +190,9 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 		node.isBusy, node.awaitedPoll = false, 0
 	}
 	if node.isServing() {
+		if node.status.Ready {
+			node.lastReady = node.status
+		}
 		if node.downSince = (time.Time{}); !poll.OmitReplicas {
 			node.full = poll
 		}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, s
 
 // replaceStore makes storeID, which differs from the descriptor's store, the current one.
 func replaceStore(descriptor *nodev1.NodeDescriptor, storeID uint64) {
+	descriptor.HasReturnedStore = slices.Contains(descriptor.FormerStoreIds, storeID)
 	descriptor.FormerStoreIds = slices.DeleteFunc(append(descriptor.FormerStoreIds, descriptor.StoreId), func(formerID uint64) bool { return formerID == storeID })
 	descriptor.StoreId = storeID
 }
@@ -69,10 +71,25 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor, now t
 		if len(needed) >= maxFormerStoreCount {
 			return
 		}
+		if hasReturned(p.plan.Topology, next, node.status) {
+			needed = append(needed, reported.StoreId)
+		}
 		next.FormerStoreIds = needed
+		node.recordPosition(next)
 		replaceStore(next, reported.StoreId)
+		maps.DeleteFunc(next.FormerPositions, func(storeID uint64, _ *nodev1.LogPosition) bool { return !next.HasStore(storeID) })
 	}
 	next.PeerAddress, next.HttpAddress, next.Zone = reported.PeerAddress, reported.HttpAddress, reported.Zone
+}
+
+// recordPosition keeps the last polled position of next's store, which is about to be replaced. It reveals an older copy.
+func (n *nodeState) recordPosition(next *nodev1.NodeDescriptor) {
+	if position := n.lastReady.GetLogPosition(); position != nil && n.lastReady.Node.StoreId == next.StoreId {
+		if next.FormerPositions == nil {
+			next.FormerPositions = make(map[uint64]*nodev1.LogPosition)
+		}
+		next.FormerPositions[next.StoreId] = position
+	}
 }
 
 // mayNeedStore reports whether some shard has the store as a member, or lacks a serving majority and so may need a recovery.
