@@ -42,8 +42,11 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 ) error {
 	var lastKey []byte
 	var shardTime shardtime.Time
+	var clusterTime uint64
 	visitState := func(state *nodev1.AppliedState) error {
 		shardTime = shardtime.FromState(state)
+		// A shard that takes no writes has not logged the time since its last entry, which must not count as retention.
+		shardTime.RetentionLag += int64(clusterTime - min(clusterTime, shardTime.Deadline))
 		return retry.MarkPermanent(visitCounter(state.LastVersion))
 	}
 	add := func(key, encoded []byte) error {
@@ -66,7 +69,12 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 	}
 	return client.CallLeader(ctx, shardID, func(address string) error {
 		startKey := string(lastKey)
-		err := readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
+		status, err := client.GetStatus(ctx, address, true)
+		if err != nil {
+			return err
+		}
+		clusterTime = status.ClusterTimeMs
+		err = readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
 			_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, add)
 			return err
 		})

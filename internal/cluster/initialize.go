@@ -15,13 +15,14 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // restoreVersion is the version of the topology that CreateEmpty creates. It keeps
 // Initialize from completing an interrupted restore with empty shards.
-const restoreVersion = planner.BootstrapVersion + 1
+const restoreVersion = node.RestoreVersion
 
 // ErrAlreadyRestored means that the nodes form a cluster whose restore from the
 // same backup is complete. It may have accepted writes since.

@@ -44,7 +44,7 @@ type Evaluator struct {
 	// entry is the open entry, or nil.
 	entry []byte
 	time  shardtime.Time
-	// measuredTime is the retention time at the start of the term plus the monotonic
+	// measuredTime is the retention time at the start of the term plus the service
 	// time since, until measuredAt. Retentions count from it.
 	measuredTime uint64
 	measuredAt   int64
@@ -66,7 +66,6 @@ type Evaluator struct {
 
 // NewEvaluator starts a term. state must have applied every earlier entry.
 func NewEvaluator(state *State, host Host) *Evaluator {
-	state.ObserveTime(host.GetElapsedMilli())
 	return &Evaluator{
 		state:          state,
 		overlay:        map[string]overlayRecord{},
@@ -74,7 +73,7 @@ func NewEvaluator(state *State, host Host) *Evaluator {
 		host:           host,
 		time:           state.time,
 		measuredTime:   state.time.GetRetention(),
-		measuredAt:     state.observedAt,
+		measuredAt:     host.GetServiceMilli(),
 		lastVersion:    state.lastVersion,
 		importFence:    state.importFence,
 		graceBounds:    state.graceBounds,

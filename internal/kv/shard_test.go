@@ -78,6 +78,7 @@ func newTestShard(t require.TestingT) *testShard {
 }
 
 func (s *testShard) GetElapsedMilli() int64   { return int64(s.now) - s.steppedMs }
+func (s *testShard) GetServiceMilli() int64   { return s.GetElapsedMilli() }
 func (s *testShard) GetFormatVersion() uint32 { return s.formatVersion }
 
 func newTask(request *onelogv1.Request) *Task {

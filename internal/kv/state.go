@@ -32,9 +32,6 @@ type State struct {
 	expiries expiryRange
 	// effectCount counts the effects that this State has applied.
 	effectCount uint64
-	// observedAt is the argument of the first ObserveTime after the last entry.
-	observedAt     int64
-	isTimeObserved bool
 	// lastVersion is the highest version of any record, deleted ones included.
 	lastVersion uint64
 	// importFence is immutable, or nil.

@@ -15,35 +15,31 @@ const maxRewindCount = 16
 // minOutageMs tells an outage from the jitter of cluster time.
 const minOutageMs = 1000
 
+// FormatSource knows the cluster's format version.
+type FormatSource interface{ GetFormatVersion() uint32 }
+
 // Host is the node of an Evaluator.
 type Host interface {
+	FormatSource
 	// GetElapsedMilli returns monotonic milliseconds.
 	GetElapsedMilli() int64
-	GetFormatVersion() uint32
-}
-
-// ObserveTime notes the monotonic time by which the last entry was applied. If the
-// replica becomes leader, retention time continues from there, so a later call only
-// keeps records longer.
-func (s *State) ObserveTime(elapsed int64) {
-	if !s.isTimeObserved {
-		s.observedAt, s.isTimeObserved = elapsed, true
-	}
+	// GetServiceMilli returns monotonic milliseconds that stand still while the shard cannot answer.
+	GetServiceMilli() int64
 }
 
 // CanRewind reports whether a leader on host may set deadline time back.
-func CanRewind(time *shardtime.Time, host Host) bool {
+func CanRewind(time *shardtime.Time, host FormatSource) bool {
 	return hasTwoClocks(time, host) && len(time.Rewinds) < maxRewindCount
 }
 
 // hasTwoClocks also trusts the log, which can be newer than the node's topology.
-func hasTwoClocks(time *shardtime.Time, host Host) bool {
+func hasTwoClocks(time *shardtime.Time, host FormatSource) bool {
 	return time.NeedsFormatVersion2() || host.GetFormatVersion() >= 2
 }
 
 // getMeasuredTime returns the present measured time, which is later than e.measuredTime while an entry stays open.
 func (e *Evaluator) getMeasuredTime() uint64 {
-	return e.measuredTime + uint64(e.host.GetElapsedMilli()-e.measuredAt)
+	return e.measuredTime + uint64(e.host.GetServiceMilli()-e.measuredAt)
 }
 
 // SetClockBounds sets the bounds that belong to the time of the next requests.
@@ -64,7 +60,7 @@ func (e *Evaluator) getTTLStart(task *Task, now uint64) uint64 {
 // Retention time never passes e.measuredTime. It may stay behind, so that jitter of
 // cluster time does not change the lag in every entry.
 func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
-	time, elapsed := &e.time, e.host.GetElapsedMilli()
+	time, elapsed := &e.time, e.host.GetServiceMilli()
 	e.measuredTime, e.measuredAt = e.getMeasuredTime(), elapsed
 	previous, isFirstEntry := *time, time.Deadline == 0
 	rewinds := now != 0 && now+clock.MaxDeviationMs < time.Deadline && CanRewind(time, e.host)
@@ -95,7 +91,6 @@ func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
 
 // applyTime repeats the effect of advanceTime.
 func (s *State) applyTime(reader *entryReader) {
-	s.isTimeObserved = false
 	if reader.flags&flagLag != 0 {
 		s.time.RetentionLag = reader.retentionLag
 	} else if reader.shardTime <= s.time.Deadline {

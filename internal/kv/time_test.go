@@ -147,12 +147,10 @@ func TestIdempotency_ExpiresAfterItsRetentionInMeasuredTime(t *testing.T) {
 		shard := newTimedShard(t)
 		shard.applyPayment("payment", hourMs)
 		shard.applyAll()
-		// A follower measures the time until it becomes leader.
-		shard.state.ObserveTime(shard.GetElapsedMilli())
+		shard.evaluator = NewEvaluator(shard.state, shard)
 		shard.stepClock(stepMs)
 		// The grace period is a quarter of the retention.
 		shard.now += hourMs + hourMs/4 - 1
-		shard.evaluator = NewEvaluator(shard.state, shard)
 		require.EqualValues(t, 1, shard.applyPayment("payment", hourMs))
 		shard.applyAll()
 		shard.now++

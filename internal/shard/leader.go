@@ -15,7 +15,8 @@ const maxStalledTicks = 40
 // leadership is the state of one term as leader. Discarding it discards the overlay.
 type leadership struct {
 	// evaluator is nil until an entry of this term has been applied.
-	evaluator *kv.Evaluator
+	evaluator    *kv.Evaluator
+	serviceClock serviceClock
 	// proposed are the evaluated tasks, in order. Each waits for its entry.
 	proposed fifo.Queue[*Task]
 	// The open entry has the number sealedCount.
@@ -32,11 +33,13 @@ type leadership struct {
 func (l *leadership) isStalled() bool { return l.stalledTicks > maxStalledTicks }
 
 func (s stateMachine) BeginLeadership() {
-	s.leader = &leadership{}
+	s.leader = &leadership{serviceClock: serviceClock{Host: s.host}}
 	s.failFollowerReads()
 }
 
-func (s stateMachine) BeginProposals() { s.leader.evaluator = kv.NewEvaluator(s.state, s.host) }
+func (s stateMachine) BeginProposals() {
+	s.leader.evaluator = kv.NewEvaluator(s.state, &s.leader.serviceClock)
+}
 
 func (s stateMachine) FlushProposal() { s.proposeEntry() }
 

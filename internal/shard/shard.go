@@ -23,6 +23,8 @@ type Host interface {
 	GetClusterTime() uint64
 	// GetClockReadings returns the clocks behind GetClusterTime, or nil.
 	GetClockReadings() *clock.Readings
+	// MayBeRestoring is false once the node knows that no restore of its cluster is incomplete.
+	MayBeRestoring() bool
 	// FetchRecords runs task.FetchRecords and calls s.ResumeTask.
 	FetchRecords(s *Shard, task *Task)
 	// ScanRecords takes a view now, runs task.RunScan on it and calls s.ResumeTask.
@@ -109,7 +111,9 @@ func (s *Shard) HasOutput() bool { return s.Group.HasOutput() || s.hasOpenEntry(
 // Tick advances timeouts by consensus.TickInterval, and reports whether the replica has
 // any running. An idle replica has none.
 func (s *Shard) Tick() (busy bool) {
-	s.state.ObserveTime(s.host.GetElapsedMilli())
+	if s.leader != nil {
+		s.tickServiceClock()
+	}
 	if !s.IsActive() {
 		return s.Group.Tick()
 	}

@@ -42,6 +42,7 @@ type testHost struct {
 	clusterTime         uint64
 	clockReadings       *clock.Readings
 	isThrottled, isFull bool
+	isRestoring         bool
 	// entries is the log from index 2 on.
 	entries []*raftpb.Entry
 	// completions are the syncs and loads in progress.
@@ -63,6 +64,7 @@ func (h *testHost) GetElapsedMilli() int64               { return h.group.elapse
 func (h *testHost) GetClockReadings() *clock.Readings    { return h.clockReadings }
 func (h *testHost) GetClusterTime() uint64               { return h.clusterTime }
 func (h *testHost) GetFormatVersion() uint32             { return format.CurrentVersion }
+func (h *testHost) MayBeRestoring() bool                 { return h.isRestoring }
 func (h *testHost) GetRandom() uint64                    { return 0 }
 func (h *testHost) IsLightlyLoaded() bool                { return false }
 func (h *testHost) IsUnfit() bool                        { return false }

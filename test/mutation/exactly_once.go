@@ -34,4 +34,14 @@ var exactlyOnceMutations = []mutation{
 		replacements: []replacement{{"internal/kv/grace.go", "bound.GraceMs < graceMs &&", "false &&"}},
 		tests:        []testName{{"internal/kv", "TestRepeat_WithALongerRetentionIsRefusedOnceTheRecordMayHaveExpired"}},
 	},
+	{
+		name:         "retention_counts_outages",
+		replacements: []replacement{{"internal/shard/service_time.go", "c.GetElapsedMilli(), s.canAnswerRepeats()", "c.GetElapsedMilli(), true"}},
+		tests:        []testName{{"internal/shard", "TestRetentionTime_AdvancesOnlyWhileTheLeaderCanAnswer"}},
+	},
+	{
+		name:         "export_counts_unlogged_time",
+		replacements: []replacement{{"internal/backup/stream.go", "clusterTime = status.ClusterTimeMs", "_ = status"}},
+		tests:        []testName{{"internal/testkit/sim", "TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites"}},
+	},
 }

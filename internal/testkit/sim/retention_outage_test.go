@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+)
+
+// longOutage outlasts outageRetention and its grace period of 30 s.
+const outageRetention, longOutage = 10 * time.Second, 45 * time.Second
+
+func TestRetention_DoesNotCountAnOutageOfTheMajority(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+		s.stopWorkload()
+		increment, key := s.newClientIncrementer(outageRetention), s.getKey(testedShard, "balance")
+		require.NoError(s.t, increment(s.ctx, key, 0))
+		for _, follower := range followers[:3] {
+			s.isolateNodes(follower)
+		}
+		time.Sleep(longOutage)
+		s.fabric.Heal()
+		require.NoError(s.t, increment(s.ctx, key, 0))
+		require.Equal(s.t, "1", s.readValue(key))
+	})
+}
+
+func TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+		require.NoError(s.t, s.newClientIncrementer(time.Hour)(s.ctx, s.getKey(testedShard, "balance"), 0))
+		s.throttleShard()
+		getRemainingMs := func() (remainingMs uint64) {
+			require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+				return backup.StreamRecords(ctx, admin, testedShard, func(uint64) error { return nil }, func(kind keyspace.Kind, _ []byte, record keyspace.Record) error {
+					if kind == keyspace.KindIdempotency {
+						remainingMs = record.ExpiresAt
+					}
+					return nil
+				})
+			}))
+			require.NotZero(s.t, remainingMs)
+			return remainingMs - leader.requireStatus().ClusterTimeMs
+		}
+		earlier := getRemainingMs()
+		time.Sleep(20 * time.Second)
+		require.InDelta(s.t, earlier, getRemainingMs(), 5000)
+		for _, machine := range s.nodes {
+			machine.heldShard.Store(noShard)
+		}
+	})
+}
