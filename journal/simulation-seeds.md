@@ -106,14 +106,14 @@ Seeds 50001 to 60000 had eight failures, from four causes. None lost a write.
 | 50424, 51686, 51741 | A TTL was wrong by 0.6 to 1.6 s | A worker that paused for up to a second read its peers' clocks late. A node that started meanwhile kept that error in its steady clock, and passed it to later ones | A sample that waited for the loop for over 100 ms lowers no estimate and starts no clock, unless that lasts for 8 s |
 | 51798 | A shard with all its voters had no leader after a power loss | A learner had the longest log, and its promotion was not committed. Its log became the floor of the comparisons, and it could not campaign | That answer is ignored if every voter has answered and they suffice |
 | 58259 | A damaged replica was never repaired | The repair held its flushes and waited for it to catch up, for which it needed a flush | The attempt ends when the replica is full |
-| 50442, 52046, 58755 | `replay_bytes` exceeded its bound just after a start with an unreadable state key | Probably the shard's last entry, which is beyond the stored commit index, pins an old segment until it is moved | **Open** |
+| 50442, 52046, 58755 | `replay_bytes` exceeded its bound just after a start with an unreadable state key | The shard's last entry, which is beyond the stored commit index, pins an old segment until it is moved | A flush stores the commit index: see [unreadable-state-replay.md](unreadable-state-replay.md) |
 
 **My first rule for the learner was unsafe,** and 13,300 simulations and 3,000 schedules of the consensus simulator passed with it. It ignored every learner's answer whenever the voters' answers sufficed. A review
 built a state in which that answer was the only evidence of the applied membership, so the floor lacked a committed entry. The first rule for the clock let a loop that stays slow prevent the start of cluster time.
 
 ## A read error that dropped records
 
-Seeds 60001 to 65000 had four more cases of the open excess of `replay_bytes` (60421, 60787, 61780 and 62979), and seed 61791, in which the scrub found a replica with 151 of 183 records. One read of a table had failed during a rewrite.
+Seeds 60001 to 65000 had four more cases of that excess of `replay_bytes` (60421, 60787, 61780 and 62979), and seed 61791, in which the scrub found a replica with 151 of 183 records. One read of a table had failed during a rewrite.
 To find the bounds of what remains of a divided table, Pebble v2.1.7 seeks in it, and does not check the iterator's error. It took the failure for the end of the table, and dropped the remainder. Release 1.0.0 has the same fault.
 The engine's test of every failing operation had missed it, because its cache held that block.
 

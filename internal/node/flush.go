@@ -171,6 +171,8 @@ func (w *worker) startFlush(pinning []uint32) {
 		if state.request == nil {
 			state.request = &engine.FlushRequest{Span: hosted.span, State: hosted.ExportState(), Table: hosted.GetState().FreezeMemtable()}
 			state.frozenBytes = hosted.GetAppliedBytes()
+			// If the flushed index is unreadable at a start, only the stored commit index can release these entries.
+			w.AppendLog(hosted.GetShard(), hosted.GetHardState(), nil)
 		}
 		requests[index], owners[index], state.done = *state.request, hosted.GetState().GetCacheOwner(), done
 	}

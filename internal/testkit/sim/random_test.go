@@ -21,7 +21,8 @@ const faultDuration = 15 * time.Second
 // fixedSeeds are the first twelve, and every seed that has ever failed: see journal/simulation-seeds.md.
 var fixedSeeds = []uint64{
 	1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12,
-	36, 72, 228, 272, 615, 638, 5241, 5293, 7193, 8435, 40259, 50424, 51686, 51741, 51798, 58259, 61791,
+	36, 72, 228, 272, 615, 638, 5241, 5293, 7193, 8435, 40259,
+	50424, 50442, 51686, 51741, 51798, 52046, 58259, 58755, 60421, 60787, 61780, 61791, 62979, 65254,
 }
 
 // coverageCounters name the mechanisms that the fixed seeds must exercise.
