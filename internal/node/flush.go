@@ -2,14 +2,9 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/storage/engine"
-	"github.com/dorellpay/onelog/internal/storage/recordcache"
 )
 
 const (
@@ -19,8 +14,6 @@ const (
 	maxDelayedPhaseCount = 4
 	// maxFlushCount bounds the shards of one ingestion.
 	maxFlushCount = 32
-	// maxParallelFlushCount bounds the concurrent ingestions of a worker whose flushes have fallen behind.
-	maxParallelFlushCount = 3
 	// flushRetryMs follows a flush that failed.
 	flushRetryMs = 500
 	// maxMemtableSize bounds the time to sort or copy one memtable.
@@ -47,6 +40,8 @@ type flushState struct {
 	frozenBytes uint64
 	// done is not nil while the request is being written, and is closed afterwards.
 	done chan struct{}
+	// retryTime is 0 unless the last attempt has failed.
+	retryTime int64
 	// isHeld is set while a repair reads its sources. No memtable is frozen meanwhile.
 	isHeld bool
 }
@@ -66,8 +61,11 @@ type flusher struct {
 	// logBytes is the log's growth so far, of which delayedBytes do not count for the turns yet.
 	logBytes, delayedBytes uint64
 
+	// running is set while a job runs. Its overdue flushes outlast it, and each holds one of overdueSlots.
 	running, hasLargeShard bool
-	retryTime              int64
+	overdueSlots           chan struct{}
+	// problem is what this worker has last stored in store.flushProblem, or nil.
+	problem *string
 }
 
 func (f *flusher) initialize(config *Config) {
@@ -77,6 +75,7 @@ func (f *flusher) initialize(config *Config) {
 	f.shardLimit = usage{min(f.totalLimit.memtable/2, 3*maxMemtableSize), f.totalLimit.log / 3}
 	f.shardTrigger = usage{f.shardLimit.memtable / 3, f.shardLimit.log / 3}
 	f.phaseBytes = uint64(config.LogReplayBudget) * 2 / 3 / phaseCount
+	f.overdueSlots = make(chan struct{}, maxOverdueFlushCount)
 }
 
 func (f *flusher) updateUsage(hosted *hostedReplica) {
@@ -127,7 +126,7 @@ func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 	for index, hosted := range w.replicas {
 		state := &hosted.flush
 		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex || state.isHeld && state.request == nil ||
-			(s.config.HoldFlush != nil && s.config.HoldFlush(hosted.GetShard())) {
+			state.done != nil || w.now < state.retryTime || (s.config.HoldFlush != nil && s.config.HoldFlush(hosted.GetShard())) {
 			continue
 		}
 		hasTurn := (uint64(index)-firstPhase)%phaseCount < turnCount
@@ -157,15 +156,14 @@ func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 // startFlush freezes the selected memtables and writes them in the background.
 func (w *worker) startFlush(pinning []uint32) {
 	f, s := &w.flusher, w.store
-	if f.running || w.now < f.retryTime {
+	if w.clearFlushProblem(); f.running {
 		return
 	}
 	selected := w.selectFlushes(pinning)
 	if len(selected) == 0 {
 		return
 	}
-	done := make(chan struct{})
-	requests, owners := make([]engine.FlushRequest, len(selected)), make([]recordcache.Owner, len(selected))
+	flushes := make([]*shardFlush, len(selected))
 	for index, hosted := range selected {
 		state := &hosted.flush
 		if state.request == nil {
@@ -174,54 +172,29 @@ func (w *worker) startFlush(pinning []uint32) {
 			// If the flushed index is unreadable at a start, only the stored commit index can release these entries.
 			w.AppendLog(hosted.GetShard(), hosted.GetHardState(), nil)
 		}
-		requests[index], owners[index], state.done = *state.request, hosted.GetState().GetCacheOwner(), done
+		state.done = make(chan struct{})
+		flushes[index] = &shardFlush{hosted: hosted, request: *state.request, owner: hosted.GetState().GetCacheOwner(), done: state.done}
 	}
 	f.running = true
 	// An entry can be applied before the local log has it. The tables must not get ahead of the log.
 	ticket := w.submitBatch()
 	s.startJob(func() {
-		defer close(done)
-		err := s.writeTables(s.ctx, ticket, requests, owners)
-		w.post(func() { w.finishFlush(selected, err) })
+		w.writeTables(ticket, flushes)
+		w.post(func() { f.running = false })
 	})
 }
 
-func (s *store) writeTables(ctx context.Context, ticket uint64, requests []engine.FlushRequest, owners []recordcache.Owner) error {
-	if err := s.log.WaitDurable(ctx, ticket); err != nil {
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(maxParallelFlushCount)
-	for start := 0; start < len(requests); start += maxFlushCount {
-		batch := requests[start:min(start+maxFlushCount, len(requests))]
-		group.Go(func() error {
-			if hasSmallRecords(batch) {
-				priority.LowerPermanently()
-			}
-			err := s.engine.Flush(ctx, batch)
-			for index := 0; err == nil && index < len(batch); index++ {
-				s.records.AddTable(owners[start+index], batch[index].Table)
-			}
-			return s.checkReadError(err)
-		})
-	}
-	return group.Wait()
-}
-
-func (w *worker) finishFlush(flushed []*hostedReplica, err error) {
+func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 	f, s := &w.flusher, w.store
-	f.running = false
 	if err != nil {
-		f.retryTime = w.now + flushRetryMs
-		if s.flushProblem.Swap(new("flush failed: "+err.Error())) == nil {
+		if f.problem = new("flush failed: " + err.Error()); s.flushProblem.Swap(f.problem) == nil {
 			s.logger.Error("flush failed; retrying", "error", err)
 		}
-	} else {
-		s.flushProblem.Store(nil)
 	}
-	for _, hosted := range flushed {
-		state := &hosted.flush
-		if state.done = nil; err != nil {
+	for _, flush := range flushes {
+		hosted, state := flush.hosted, &flush.hosted.flush
+		if state.done, state.retryTime = nil, 0; err != nil {
+			state.retryTime = w.now + flushRetryMs
 			continue
 		}
 		state.flushedIndex, state.flushedBytes, state.request = state.request.State.Index, state.frozenBytes, nil
@@ -233,6 +206,15 @@ func (w *worker) finishFlush(flushed []*hostedReplica, err error) {
 		f.hasLargeShard = f.hasLargeShard || hosted.flush.usage.exceeds(f.shardTrigger)
 	}
 	w.resumeWaiting()
+}
+
+// clearFlushProblem withdraws this worker's error once each replica whose flush has failed is flushed or removed.
+func (w *worker) clearFlushProblem() {
+	hasFailed := func(hosted *hostedReplica) bool { return hosted.flush.retryTime != 0 }
+	if f := &w.flusher; f.problem != nil && !slices.ContainsFunc(w.replicas, hasFailed) {
+		w.store.flushProblem.CompareAndSwap(f.problem, nil)
+		f.problem = nil
+	}
 }
 
 func (w *worker) resumeWaiting() {

@@ -28,11 +28,10 @@ var (
 
 // shiftFlushedIndex stores tables with an index that differs from that of their data.
 func shiftFlushedIndex(statement string) []replacement {
-	const flushCall = "err := s.engine.Flush(ctx, batch)"
-	return []replacement{{"internal/node/flush.go", flushCall, `batch = slices.Clone(batch)
-		for index := range batch {
-			batch[index].State = batch[index].State.CloneVT()
-			batch[index].State.Index` + statement + "\n}\n" + flushCall}}
+	return []replacement{{"internal/node/flush_job.go", "s.engine.StageFlush(s.ctx, flush.request)", `s.engine.StageFlush(s.ctx, func() engine.FlushRequest {
+		request := flush.request
+		request.State = request.State.CloneVT()
+		request.State.Index` + statement + "\nreturn request\n}())"}}
 }
 
 var mutations = append([]mutation{
@@ -50,7 +49,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "flush_leaves_cached_records",
-		replacements: []replacement{{"internal/node/flush.go", "err == nil && index < len(batch)", "false"}},
+		replacements: []replacement{{"internal/node/flush_job.go", "err == nil && index < len(flushes)", "false"}},
 		tests:        []testName{randomFaultsTest, chaosTest},
 	},
 	{

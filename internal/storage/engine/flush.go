@@ -26,73 +26,115 @@ type FlushRequest struct {
 // It waits while level 0 is too deep. After an error the caller may retry:
 // nothing changed, unless the error was also passed to OnFailure.
 func (e *Engine) Flush(ctx context.Context, requests []FlushRequest) error {
-	if err := e.beginCall(); err != nil {
-		return err
-	}
-	defer e.calls.Done()
-	if len(requests) == 0 {
-		return nil
-	}
 	// Shards are locked in ascending order.
 	requests = slices.SortedFunc(slices.Values(requests), func(a, b FlushRequest) int {
 		return cmp.Compare(a.Span.Shard, b.Span.Shard)
 	})
-	var size uint64
-	for i := range requests {
-		request := &requests[i]
-		if request.State == nil || i > 0 && request.Span.Shard == requests[i-1].Span.Shard {
-			return fmt.Errorf("flush shard %d: expected one request with a state", request.Span.Shard)
+	for i := 1; i < len(requests); i++ {
+		if shard := requests[i].Span.Shard; shard == requests[i-1].Span.Shard {
+			return fmt.Errorf("flush shard %d: expected one request", shard)
 		}
-		request.Table = cmp.Or(request.Table, memtable.New())
-		size += uint64(request.Table.GetSize())
 	}
-	if err := e.waitForCapacity(ctx, size); err != nil {
-		return fmt.Errorf("flush: %w", err)
+	if err := e.WaitForCapacity(ctx, requests); err != nil {
+		return err
 	}
-	return e.flushShards(ctx, requests)
+	var flushes []*StagedFlush
+	for _, request := range requests {
+		staged, err := e.StageFlush(ctx, request)
+		if err != nil {
+			releaseFlushes(flushes...)
+			return err
+		}
+		flushes = append(flushes, staged)
+	}
+	return e.IngestFlushes(ctx, flushes)
 }
 
-func (e *Engine) flushShards(ctx context.Context, requests []FlushRequest) error {
-	writer := tableWriter{engine: e}
-	defer writer.removeTables()
-	shards := make([]*shard, len(requests))
-	histograms := make([]*expiryHistogram, len(requests))
-	for i, request := range requests {
-		shard, err := e.lockShard(ctx, request.Span)
+// StagedFlush is the written table of one FlushRequest. It holds the shard's lock until IngestFlushes.
+type StagedFlush struct {
+	request   FlushRequest
+	shard     *shard
+	histogram *expiryHistogram
+	writer    tableWriter
+}
+
+func releaseFlushes(flushes ...*StagedFlush) {
+	for _, staged := range flushes {
+		staged.writer.removeTables()
+		staged.shard.unlock()
+	}
+}
+
+// StageFlush is the part of Flush that waits for the shard's lock and reads its tables. It delays no other shard.
+func (e *Engine) StageFlush(ctx context.Context, request FlushRequest) (*StagedFlush, error) {
+	if err := e.beginCall(); err != nil {
+		return nil, err
+	}
+	defer e.calls.Done()
+	if request.State == nil {
+		return nil, fmt.Errorf("flush shard %d: expected a state", request.Span.Shard)
+	}
+	request.Table = cmp.Or(request.Table, memtable.New())
+	shard, err := e.lockShard(ctx, request.Span)
+	if err != nil {
+		return nil, err
+	}
+	staged := &StagedFlush{request: request, shard: shard, writer: tableWriter{engine: e}}
+	if err := cmp.Or(ctx.Err(), e.writeStagedTable(staged)); err != nil {
+		releaseFlushes(staged)
+		return nil, fmt.Errorf("flush shard %d: %w", request.Span.Shard, err)
+	}
+	return staged, nil
+}
+
+func (e *Engine) writeStagedTable(staged *StagedFlush) error {
+	shard, request := staged.shard, staged.request
+	if shard.histogram == nil {
+		stored, err := e.readState(request.Span)
 		if err != nil {
 			return err
 		}
-		defer shard.unlock()
-		if shard.histogram == nil {
-			stored, err := e.readState(request.Span)
-			if err != nil {
-				return err
-			}
-			shard.histogram = stored.histogram
-		}
-		shardTime := shardtime.FromState(request.State)
-		if len(shardTime.Rewinds) > 0 {
-			// The new table can have live records that have expired at the previous time.
-			shard.flushedTime.Store(nil)
-		}
-		shards[i], histograms[i] = shard, shard.histogram.cloneAt(shardTime.GetRetention())
-		previousSize := writer.size
-		if err := cmp.Or(ctx.Err(), e.writeMemtable(&writer, shard, request, histograms[i])); err != nil {
-			return fmt.Errorf("flush shard %d: %w", request.Span.Shard, err)
-		}
-		shard.unmergedBytes.Add(writer.size - previousSize)
+		shard.histogram = stored.histogram
 	}
-	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{}); err != nil {
+	shardTime := shardtime.FromState(request.State)
+	if len(shardTime.Rewinds) > 0 {
+		// The new table can have live records that have expired at the previous time.
+		shard.flushedTime.Store(nil)
+	}
+	staged.histogram = shard.histogram.cloneAt(shardTime.GetRetention())
+	if err := e.writeMemtable(&staged.writer, shard, request, staged.histogram); err != nil {
+		return err
+	}
+	shard.unmergedBytes.Add(staged.writer.size)
+	return nil
+}
+
+// IngestFlushes ends the flushes atomically and durably, or with an error as that of Flush.
+func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) error {
+	defer releaseFlushes(flushes...)
+	if err := e.beginCall(); err != nil {
+		return err
+	}
+	defer e.calls.Done()
+	if len(flushes) == 0 {
+		return nil
+	}
+	var paths []string
+	var size uint64
+	for _, staged := range flushes {
+		paths, size = append(paths, staged.writer.paths...), size+staged.writer.size
+	}
+	if err := e.ingestTables(ctx, paths, pebble.KeyRange{}); err != nil {
 		return fmt.Errorf("flush: %w", err)
 	}
-	writer.paths = nil
-	for i, shard := range shards {
-		e.removeUnreadableKeys(shard, requests[i].Table)
-		e.setExpiryState(shard, histograms[i], requests[i].State)
+	for _, staged := range flushes {
+		staged.writer.paths = nil
+		e.removeUnreadableKeys(staged.shard, staged.request.Table)
+		e.setExpiryState(staged.shard, staged.histogram, staged.request.State)
 	}
 	e.updateStats(func(stats *Stats) {
-		stats.FlushCount += uint64(len(requests))
-		stats.FlushBytes += writer.size
+		stats.FlushCount += uint64(len(flushes))
+		stats.FlushBytes += size
 	})
 	return nil
 }
@@ -167,9 +209,19 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 	}
 }
 
-// waitForCapacity waits until level 0 can take another table, and fails if the
-// disk has no space for size bytes. Pebble itself never stalls an ingestion.
-func (e *Engine) waitForCapacity(ctx context.Context, size uint64) error {
+// WaitForCapacity precedes StageFlush. It waits until level 0 can take another table, and
+// fails if the disk has no space for the requests. Pebble itself never stalls an ingestion.
+func (e *Engine) WaitForCapacity(ctx context.Context, requests []FlushRequest) error {
+	if err := e.beginCall(); err != nil {
+		return err
+	}
+	defer e.calls.Done()
+	var size uint64
+	for _, request := range requests {
+		if request.Table != nil {
+			size += uint64(request.Table.GetSize())
+		}
+	}
 	for hasStalled := false; ; hasStalled = true {
 		e.mutex.Lock()
 		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.Level0Depth), e.statsChanged
@@ -179,8 +231,10 @@ func (e *Engine) waitForCapacity(ctx context.Context, size uint64) error {
 			e.stats.FlushStallCount++
 		}
 		e.mutex.Unlock()
-		if err := e.checkFreeSpace(size); err != nil || !mustWait {
-			return err
+		if err := e.checkFreeSpace(size); err != nil {
+			return fmt.Errorf("flush: %w", err)
+		} else if !mustWait {
+			return nil
 		}
 		select {
 		case <-changed:

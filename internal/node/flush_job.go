@@ -1,0 +1,132 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/internal/priority"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/recordcache"
+)
+
+// A flush job runs outside the worker. It writes one table after the other, and ingests them in batches.
+// A shard whose table fails or is overdue leaves its batch, so that the worker's other shards go on flushing.
+
+const (
+	// maxParallelFlushCount bounds the concurrent batches of a worker whose flushes have fallen behind.
+	maxParallelFlushCount = 3
+	// tableTimeout is the time for which a batch waits for one shard's table.
+	tableTimeout = 500 * time.Millisecond
+	// maxOverdueFlushCount bounds the threads that a worker leaves waiting for a disk that is slow for all shards.
+	maxOverdueFlushCount = 8
+)
+
+// shardFlush is one replica's part of a flush job. Only the worker's goroutine uses hosted.
+type shardFlush struct {
+	hosted  *hostedReplica
+	request engine.FlushRequest
+	owner   recordcache.Owner
+	staged  *engine.StagedFlush
+	done    chan struct{}
+}
+
+// writeTables returns once each flush has ended or is overdue.
+func (w *worker) writeTables(ticket uint64, flushes []*shardFlush) {
+	if err := w.store.log.WaitDurable(w.store.ctx, ticket); err != nil {
+		w.reportFlushes(err, flushes...)
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(maxParallelFlushCount)
+	for batch := range slices.Chunk(flushes, maxFlushCount) {
+		group.Go(func() error {
+			w.writeBatch(batch)
+			return nil
+		})
+	}
+	_ = group.Wait() // Each batch reports its own errors.
+}
+
+func (w *worker) writeBatch(batch []*shardFlush) {
+	requests := make([]engine.FlushRequest, len(batch))
+	for index, flush := range batch {
+		requests[index] = flush.request
+	}
+	if err := w.store.engine.WaitForCapacity(w.store.ctx, requests); err != nil {
+		w.reportFlushes(err, batch...)
+		return
+	}
+	hasLowPriority := hasSmallRecords(requests)
+	if hasLowPriority {
+		priority.LowerPermanently()
+	}
+	var written []*shardFlush
+	for _, flush := range batch {
+		if w.stageTable(flush, hasLowPriority) {
+			written = append(written, flush)
+		}
+	}
+	if len(written) > 0 {
+		w.ingestTables(written...)
+	}
+}
+
+// stageTable reports whether the caller must ingest the table. Otherwise the flush has failed, or will end by itself.
+func (w *worker) stageTable(flush *shardFlush, hasLowPriority bool) (isStaged bool) {
+	s, slots := w.store, w.flusher.overdueSlots
+	result, overdue := make(chan bool), make(chan struct{})
+	if !s.startJob(func() {
+		if hasLowPriority {
+			priority.LowerPermanently()
+		}
+		var err error
+		if flush.staged, err = s.engine.StageFlush(s.ctx, flush.request); err != nil {
+			w.reportFlushes(err, flush)
+		}
+		select {
+		case result <- err == nil:
+		case <-overdue:
+			if err == nil {
+				w.ingestTables(flush)
+			}
+			<-slots
+		}
+	}) {
+		w.reportFlushes(errStoreClosed, flush)
+		return false
+	}
+	select {
+	case isStaged = <-result:
+		return isStaged
+	case <-time.After(tableTimeout):
+	}
+	select {
+	case isStaged = <-result:
+	case slots <- struct{}{}:
+		close(overdue)
+	}
+	return isStaged
+}
+
+func (w *worker) ingestTables(flushes ...*shardFlush) {
+	s, staged := w.store, make([]*engine.StagedFlush, len(flushes))
+	for index, flush := range flushes {
+		staged[index] = flush.staged
+	}
+	err := s.engine.IngestFlushes(s.ctx, staged)
+	for index := 0; err == nil && index < len(flushes); index++ {
+		s.records.AddTable(flushes[index].owner, flushes[index].request.Table)
+	}
+	w.reportFlushes(err, flushes...)
+}
+
+// reportFlushes ends the flushes. The worker sees the result before any action of a goroutine that waits for done.
+func (w *worker) reportFlushes(err error, flushes ...*shardFlush) {
+	err = w.store.checkReadError(err)
+	w.post(func() { w.finishFlushes(flushes, err) })
+	for _, flush := range flushes {
+		close(flush.done)
+	}
+}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// interceptLargeTables runs action at each write of a staged table but its first. Only a table above 256 KiB has those.
+func (n *simNode) interceptLargeTables(action func() error) {
+	var writtenPaths sync.Map
+	n.setInterceptor(func(operation simdisk.Operation) error {
+		if operation.Kind == simdisk.KindWrite && isStagedFile(operation.Path) {
+			if _, isWritten := writtenPaths.LoadOrStore(operation.Path, true); isWritten {
+				return action()
+			}
+		}
+		return nil
+	})
+}
+
+// The fault is inside the flush, which Config.HoldFlush would never start.
+func TestFaultyFlush_OfOneShardStopsNoOtherShardOfItsWorker(t *testing.T) {
+	for name, isFailing := range map[string]bool{"slow": false, "failing": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount, options.workerCount = 3, 3, 1
+			options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 4<<20, 256<<10, 2<<20, 4<<20
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				fault, endFault := context.WithCancel(s.ctx)
+				defer endFault()
+				for _, machine := range s.nodes {
+					machine.interceptLargeTables(func() error {
+						if isFailing && fault.Err() == nil {
+							return syscall.EFBIG
+						}
+						<-fault.Done()
+						return nil
+					})
+				}
+				value := make([]byte, 300<<10)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+				s.applyRequest(newPut(s.getKey(testedShard, "large"), string(value)))
+
+				const fillerSize = 16 << 10
+				for index := range uint32(3 * options.replayBudget / fillerSize) {
+					response := s.sendThroughClient(newPut(s.getKey(testedShard+1+index%2, "filler"), strings.Repeat("v", fillerSize)), 2*time.Second)
+					require.Equal(s.t, outcomeApplied, response.Outcome, "write %d: %v", index, response)
+					time.Sleep(20 * time.Millisecond)
+				}
+				for _, machine := range s.nodes {
+					status := machine.requireStatus()
+					require.Equal(s.t, []uint32{testedShard}, status.PinningShardIds, machine.host)
+					require.Equal(s.t, isFailing, strings.Contains(status.Problem, "flush failed"), "%s has problem %q", machine.host, status.Problem)
+				}
+
+				endFault()
+				s.startWorkload()
+				s.waitUntilFlushed(testedShard)
+				for _, machine := range s.nodes {
+					require.NotContains(s.t, machine.requireStatus().Problem, "flush failed", machine.host)
+				}
+			})
+		})
+	}
+}
