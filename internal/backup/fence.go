@@ -40,6 +40,18 @@ func detectSupersededPlan(ctx context.Context, client *cluster.Client, survey *c
 	return err == nil && planner.IsSuperseded(plan.Topology.Version, survey.Topology.Version), err
 }
 
+// listNewPlacements returns a placement for each shard whose new voters are outside its
+// own, because requests go only to the placed nodes. The previous nodes fill the rest of it.
+func (r *Recovery) listNewPlacements() map[uint32]*nodev1.Placement {
+	placements := make(map[uint32]*nodev1.Placement)
+	for _, shard := range r.Shards {
+		if placed := r.survey.Topology.Shards[shard.ShardID].NodeIds; !slices.Contains(placed, shard.NodeIDs[0]) {
+			placements[shard.ShardID] = &nodev1.Placement{NodeIds: slices.Concat(shard.NodeIDs, placed[len(shard.NodeIDs):])}
+		}
+	}
+	return placements
+}
+
 // fenceLostStores gives every running node a topology that lists the lost stores.
 // A lost store that returns asks the nodes for their topology, and stops.
 func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) error {
@@ -54,12 +66,15 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 	}); err != nil {
 		return err
 	}
-	if r.Shards[0].ShardID == keyspace.MetadataShard {
+	if placements := r.listNewPlacements(); r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
 		topology.Version += planner.RecoveryGap
-	} else if len(r.lostStoreIDs) > 0 {
+		if err := cluster.SetPlacements(topology, placements); err != nil {
+			return err
+		}
+	} else if len(r.lostStoreIDs)+len(placements) > 0 {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID})
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID, Placements: placements})
 		})
 		if err != nil {
 			return err

@@ -203,8 +203,8 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		valid := survey.Topology.FindValidReplicas(shardID)
 		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId(),
 			shard.source.Status.GetMembership().GetVersion())
-		// The time covers a shard whose memberships have all been lost.
-		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().Unix())))
+		// The time covers a shard whose memberships have all been lost. In microseconds it outruns the gaps of earlier recoveries.
+		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().UnixMicro())))
 		if shardID != keyspace.MetadataShard {
 			shard.membership.Origin = &nodev1.RecoveryOrigin{MembershipVersion: shard.source.getHistoryVersion(), Index: shard.Index}
 			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
@@ -303,14 +303,23 @@ func checkNodesAreLost(survey *cluster.Survey, shardID uint32, lostNodeIDs []uin
 	return nil
 }
 
-// chooseNodes returns the running nodes of the shard's placement, or else of
-// the whole cluster. The controller completes the membership.
+// chooseNodes returns the running nodes of the shard's placement, or else of the whole cluster. It omits nodes
+// with a full disk, which could not install the shard, unless all have one. The controller completes the membership.
 func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
-	var running []uint32
+	var running, withSpace []uint32
 	for _, descriptor := range survey.Topology.Nodes {
-		if planner.IsServing(descriptor, survey.Statuses[descriptor.Id]) {
-			running = append(running, descriptor.Id)
+		if status := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, status) {
+			if running = append(running, descriptor.Id); status.FreeBytes >= status.ReserveBytes {
+				withSpace = append(withSpace, descriptor.Id)
+			}
 		}
+	}
+	// The omitted nodes keep their replicas for now, which must not be able to elect a leader after a repair.
+	isOmitted := func(member *nodev1.Member) bool {
+		return slices.Contains(running, member.NodeId) && !slices.Contains(withSpace, member.NodeId)
+	}
+	if len(withSpace) > 0 && !planner.HasMajority(survey.Shards[shardID].Membership, isOmitted) {
+		running = withSpace
 	}
 	placed := survey.Topology.Shards[shardID].NodeIds
 	chosen := slices.DeleteFunc(slices.Clone(placed), func(nodeID uint32) bool { return !slices.Contains(running, nodeID) })
@@ -339,7 +348,7 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, dire
 	defer client.RequestRepair(ctx)
 	getNodeIDs := func(shardID uint32) []uint32 {
 		shard := shards[shardID]
-		if shard.source.isFenced {
+		if shard.SourceNodeID != 0 && !slices.Contains(shard.NodeIDs, shard.SourceNodeID) {
 			return append([]uint32{shard.SourceNodeID}, shard.NodeIDs...)
 		}
 		return shard.NodeIDs

@@ -70,7 +70,31 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	if err != nil {
 		return nil, fmt.Errorf("restore is incomplete; the same command resumes it: %w", err)
 	}
+	if err := waitForLeaders(ctx, connections, topology); err != nil {
+		return nil, fmt.Errorf("all replicas are installed, but the cluster does not serve; see onelog status: %w", err)
+	}
 	return topology, nil
+}
+
+// waitForLeaders trusts the disks of replicas that wait for a comparison after a restart. No
+// client may write before the restore ends, so even an old disk has lost no acknowledged write.
+func waitForLeaders(ctx context.Context, connections *cluster.Connections, topology *nodev1.Topology) error {
+	client, lowestCount := cluster.NewClient(connections, topology), len(topology.Shards)
+	return cluster.Retry(ctx, func() error {
+		survey := client.TakeSurvey(ctx)
+		leaderless := survey.GetStatus().LeaderlessShards
+		if len(leaderless) == 0 {
+			return nil
+		}
+		if err := client.TrustDisks(ctx, survey, survey.ListWaitingReplicas(nil)); err != nil {
+			return err
+		}
+		err := fmt.Errorf("%d shards have no leader, among them shard %d", len(leaderless), leaderless[0])
+		if len(leaderless) < lowestCount {
+			lowestCount, err = len(leaderless), cluster.MarkProgress(err)
+		}
+		return err
+	})
 }
 
 // checkNodesHaveStarted returns a permanent error if a controller has changed the topology.

@@ -49,10 +49,11 @@ func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, ex
 		connections.Close()
 		return nil, err
 	}
-	return newClient(connections, topology), nil
+	return NewClient(connections, topology), nil
 }
 
-func newClient(connections *Connections, topology *nodev1.Topology) *Client {
+// NewClient returns a client that starts with topology. Closing it closes connections.
+func NewClient(connections *Connections, topology *nodev1.Topology) *Client {
 	client := &Client{Connections: connections}
 	client.topology.Store(topology)
 	return client

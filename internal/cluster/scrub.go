@@ -32,7 +32,7 @@ func (c *Controller) runScrub(ctx context.Context, connections *Connections) {
 			c.config.Logger.Debug("cannot advance the scrub", "error", err)
 			continue
 		}
-		result := newClient(connections, topology).VerifyShard(WithRetryPolicy(ctx, RetryPolicy{Timeout: scrubRetryTimeout}), shardID)
+		result := NewClient(connections, topology).VerifyShard(WithRetryPolicy(ctx, RetryPolicy{Timeout: scrubRetryTimeout}), shardID)
 		// A divergent replica may have been removed already, so no later pass would report it.
 		if ctx.Err() != nil && result.Verdict != VerdictDivergent {
 			return

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -85,6 +86,17 @@ func (n *Node) detachTopology(topology *nodev1.Topology) {
 	}
 }
 
+// isOnlyMetadataVoter reports whether a recovery has left the metadata group on this node alone. The other
+// nodes may then all be lost or empty, and no peer exists until this node's controller has added one.
+func (s *store) isOnlyMetadataVoter() bool {
+	isOnlyVoter, _ := callReplica(s.ctx, s, keyspace.MetadataShard, func(hosted *hostedReplica) (bool, error) {
+		return !slices.ContainsFunc(hosted.GetMembership().Members, func(member *nodev1.Member) bool {
+			return !member.Learner && member.ReplicaId != hosted.GetID()
+		}), nil
+	})
+	return isOnlyVoter
+}
+
 // confirmAddress runs until the address is confirmed or the store stops.
 func (s *store) confirmAddress() {
 	n := s.node
@@ -97,7 +109,7 @@ func (s *store) confirmAddress() {
 		s.transport.SetDialing(mayDial)
 
 		topology := n.LoadTopology()
-		if isSole := len(topology.Nodes) == 1; isSole && isOwn {
+		if isSole := len(topology.Nodes) == 1; isOwn && (isSole || s.isOnlyMetadataVoter()) {
 			n.isAddressConfirmed.Store(true)
 		} else if isSole {
 			n.detachTopology(topology)

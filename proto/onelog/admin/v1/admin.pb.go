@@ -322,7 +322,9 @@ type FenceStoresRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StoreIds []uint64               `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
 	// Must equal the leader's NodeStatus.recovery_id.
-	RecoveryId    uint64 `protobuf:"varint,2,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	RecoveryId uint64 `protobuf:"varint,2,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
+	// By shard ID: the new placements of shards that are recovered on other nodes.
+	Placements    map[uint32]*v1.Placement `protobuf:"bytes,3,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +371,13 @@ func (x *FenceStoresRequest) GetRecoveryId() uint64 {
 		return x.RecoveryId
 	}
 	return 0
+}
+
+func (x *FenceStoresRequest) GetPlacements() map[uint32]*v1.Placement {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
 }
 
 type SetReplicaCountRequest struct {
@@ -440,11 +449,17 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12)\n" +
-	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"R\n" +
+	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"\x81\x02\n" +
 	"\x12FenceStoresRequest\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12\x1f\n" +
 	"\vrecovery_id\x18\x02 \x01(\x04R\n" +
-	"recoveryId\"=\n" +
+	"recoveryId\x12S\n" +
+	"\n" +
+	"placements\x18\x03 \x03(\v23.onelog.admin.v1.FenceStoresRequest.PlacementsEntryR\n" +
+	"placements\x1aX\n" +
+	"\x0fPlacementsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\"=\n" +
 	"\x16SetReplicaCountRequest\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount2\xd0\x04\n" +
 	"\x05Admin\x12A\n" +
@@ -470,7 +485,7 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                   // 0: onelog.admin.v1.Plan
 	(*GetPlanRequest)(nil),         // 1: onelog.admin.v1.GetPlanRequest
@@ -482,35 +497,38 @@ var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*SetReplicaCountRequest)(nil), // 7: onelog.admin.v1.SetReplicaCountRequest
 	nil,                            // 8: onelog.admin.v1.Plan.TargetsEntry
 	nil,                            // 9: onelog.admin.v1.Plan.SaturationRatesEntry
-	(*v1.Topology)(nil),            // 10: onelog.node.v1.Topology
-	(*v1.Placement)(nil),           // 11: onelog.node.v1.Placement
+	nil,                            // 10: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	(*v1.Topology)(nil),            // 11: onelog.node.v1.Topology
+	(*v1.Placement)(nil),           // 12: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	10, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	11, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
 	8,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
 	9,  // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	11, // 3: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	1,  // 4: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
-	2,  // 5: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
-	3,  // 6: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
-	4,  // 7: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
-	4,  // 8: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
-	5,  // 9: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
-	6,  // 10: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
-	7,  // 11: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
-	0,  // 12: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 13: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 14: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 15: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 16: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 17: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 18: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 3: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	12, // 4: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	12, // 5: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	1,  // 6: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
+	2,  // 7: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
+	3,  // 8: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
+	4,  // 9: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
+	4,  // 10: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
+	5,  // 11: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
+	6,  // 12: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
+	7,  // 13: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
+	0,  // 14: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 15: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 16: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 17: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 18: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_onelog_admin_v1_admin_proto_init() }
@@ -524,7 +542,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
