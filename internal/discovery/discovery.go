@@ -127,7 +127,8 @@ func (f Finder) getAnswerDeadline(ctx context.Context, startTime time.Time, rout
 }
 
 func listsAddress(routing *onelogv1.Routing, address string) bool {
-	return slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == address })
+	return slices.Contains(routing.LostAddresses, address) ||
+		slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == address })
 }
 
 // waitForAnswer returns an answer that has arrived, even after the deadline, or else nil.

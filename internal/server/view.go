@@ -84,6 +84,8 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	for _, descriptor := range topology.Nodes {
 		if isLost[descriptor.Id] = slices.Contains(topology.LostStoreIds, descriptor.StoreId); !isLost[descriptor.Id] {
 			routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
+		} else {
+			routing.LostAddresses = append(routing.LostAddresses, descriptor.ClientAddress)
 		}
 	}
 	for _, placement := range topology.Shards[1:] {

@@ -655,6 +655,11 @@ func (m *Routing) CloneVT() *Routing {
 		}
 		r.Shards = tmpContainer
 	}
+	if rhs := m.LostAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1527,6 +1532,15 @@ func (this *Routing) EqualVT(that *Routing) bool {
 	}
 	if this.ChecksRetryDeadlines != that.ChecksRetryDeadlines {
 		return false
+	}
+	if len(this.LostAddresses) != len(that.LostAddresses) {
+		return false
+	}
+	for i, vx := range this.LostAddresses {
+		vy := that.LostAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3076,6 +3090,17 @@ func (m *Routing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostAddresses) > 0 {
+		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LostAddresses[iNdEx])
+			copy(dAtA[i:], m.LostAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.ChecksRetryDeadlines {
 		i--
 		if m.ChecksRetryDeadlines {
@@ -3824,6 +3849,12 @@ func (m *Routing) SizeVT() (n int) {
 	}
 	if m.ChecksRetryDeadlines {
 		n += 2
+	}
+	if len(m.LostAddresses) > 0 {
+		for _, s := range m.LostAddresses {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8023,6 +8054,38 @@ func (m *Routing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksRetryDeadlines = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12196,6 +12259,42 @@ func (m *Routing) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChecksRetryDeadlines = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.LostAddresses = append(m.LostAddresses, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
