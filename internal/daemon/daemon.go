@@ -91,7 +91,7 @@ func (c *Config) fillDefaults() error {
 	c.Node.MemoryBudget = cmp.Or(c.Node.MemoryBudget, node.DefaultMemoryBudget)
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	if c.Credentials != nil {
-		c.Node.Network = c.Credentials.WrapNetwork(c.Node.Network)
+		c.Node.Network, c.Node.CheckCredentials = c.Credentials.WrapNetwork(c.Node.Network), c.Credentials.CheckExpiry
 	}
 	err := cmp.Or(
 		c.fillAdvertisedAddress(&c.Node.ClientAddress, c.ClientListenAddress),

@@ -27,6 +27,11 @@ func (n *Node) CheckCaller(ctx context.Context, caller rpc.Process) error {
 		!slices.ContainsFunc(n.LoadTopology().GetNodes(), func(other *nodev1.NodeDescriptor) bool { return other.ClientAddress == address }) {
 		return nil
 	}
+	return n.findCallerAt(ctx, address, caller)
+}
+
+// findCallerAt fails unless the caller answers on a new connection to address.
+func (n *Node) findCallerAt(ctx context.Context, address string, caller rpc.Process) error {
 	connection, err := n.config.Dial(address)
 	if err != nil {
 		return convertError(err)

@@ -31,6 +31,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if err != nil {
 		// The store is closing, or a worker does not respond.
 		sink.sendReadiness(false)
+		sink.sendProblem(true)
 		return
 	}
 	sink.sendReadiness(status.Ready)
@@ -52,7 +53,11 @@ func (s metricSink) sendGauge(name, help string, value uint64) {
 }
 
 func (s metricSink) sendReadiness(isReady bool) {
-	s.sendGauge("node_ready", "1 if the node has joined and all its replicas have caught up.", countIf(isReady))
+	s.sendGauge("node_ready", "1 if the node has joined, all its replicas have caught up, and it can serve.", countIf(isReady))
+}
+
+func (s metricSink) sendProblem(hasProblem bool) {
+	s.sendGauge("node_problem", "1 if the node is damaged, its disk is full, or it cannot serve.", countIf(hasProblem))
 }
 
 func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
@@ -61,7 +66,7 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 			prometheus.Labels{"state": strings.ToLower(strings.TrimPrefix(name, "STATE_"))})
 	}
 	s.sendGauge("node_id", "The node's ID, or 0 before it has joined.", uint64(status.Node.Id))
-	s.sendGauge("node_problem", "1 if the node is damaged, cannot write, or has no majority of clocks.", countIf(status.Problem != ""))
+	s.sendProblem(status.Problem != "")
 	s.sendGauge("node_slow", "1 if the node is much slower than its peers, and therefore yields its leaderships.", countIf(status.SlowReason != ""))
 	clockAheadMs := status.GetWallClockAheadMs()
 	s.sendGauge("wall_clock_deviation_seconds", "Absolute difference between the wall clock and cluster time.", uint64(max(clockAheadMs, -clockAheadMs))/1000)

@@ -36,7 +36,9 @@ const (
 type Config struct {
 	// ProcessID distinguishes this process from one on a copy of the data directory.
 	ProcessID string
-	FS        disk.FS
+	// CheckCredentials, if set, returns an error while no TLS connection with the node can succeed. It must not block.
+	CheckCredentials func() error
+	FS               disk.FS
 	// Network carries the peer protocol.
 	Network  network.Network
 	Clock    clock.Clock

@@ -224,10 +224,10 @@ func (n *Node) LoadTopology() *nodev1.Topology { return n.topology.Load() }
 // GetNodeID returns the node's ID, or 0 before it has joined.
 func (n *Node) GetNodeID() uint32 { return n.phase.Load().identity.NodeId }
 
-// IsReady reports whether every replica that the node should host has caught up.
+// IsReady reports whether every replica that the node should host has caught up, and the node has no fault.
 func (n *Node) IsReady() bool {
 	current := n.phase.Load()
-	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && n.LoadRoutingTopology() != nil
+	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && current.store.health.fault.Load() == nil && n.LoadRoutingTopology() != nil
 }
 
 // IsMetadataLeader reports whether this node leads the metadata group.

@@ -80,7 +80,7 @@ func (w *worker) resumeTasks(job readJob) {
 	}
 }
 
-func (s *store) runReader() {
+func (s *store) runReader(index int) {
 	keyBuffer := make([]byte, 0, keyspace.PrefixSize+request.MaxKeySize)
 	for done := s.ctx.Done(); ; {
 		select {
@@ -88,7 +88,8 @@ func (s *store) runReader() {
 			return
 		case job := <-s.readJobs:
 			startTime := time.Now()
-			job.err = s.checkReadError(s.fetchRecords(job.items, keyBuffer))
+			job.err = s.checkReadError(s.fetchRecords(index, job.items, keyBuffer))
+			s.health.endRead(index)
 			s.readerBusyTime.Add(int64(time.Since(startTime)))
 			s.fetchCount.Add(int64(len(job.items)))
 			job.worker.finishReadJob(job)
@@ -96,7 +97,7 @@ func (s *store) runReader() {
 	}
 }
 
-func (s *store) runScanner() {
+func (s *store) runScanner(index int) {
 	for done := s.ctx.Done(); ; {
 		select {
 		case <-done:
@@ -104,7 +105,9 @@ func (s *store) runScanner() {
 		case job := <-s.scanJobs:
 			var needsStep bool
 			startTime := time.Now()
+			s.health.beginRead(index)
 			needsStep, job.err = job.items[0].task.RunScan(job.view)
+			s.health.endRead(index)
 			if s.scannerBusyTime.Add(int64(time.Since(startTime))); needsStep {
 				// Other scans go first. The queue has room for every admitted scan.
 				s.scanJobs <- job
@@ -129,7 +132,7 @@ func (s *store) abortScans() {
 	}
 }
 
-func (s *store) fetchRecords(items []readItem, keyBuffer []byte) error {
+func (s *store) fetchRecords(readerIndex int, items []readItem, keyBuffer []byte) error {
 	reader, err := s.engine.NewReader()
 	if err != nil {
 		return err
@@ -139,10 +142,11 @@ func (s *store) fetchRecords(items []readItem, keyBuffer []byte) error {
 		if item.task.IsAbandoned(now) {
 			continue
 		}
+		s.health.beginRead(readerIndex)
 		if err = item.task.FetchRecords(reader, keyBuffer); errors.Is(err, engine.ErrDamaged) {
 			// The reader keeps the error, so the other tasks get a new one.
 			items[index].err, _ = err, reader.Close()
-			return s.fetchRecords(items[index+1:], keyBuffer)
+			return s.fetchRecords(readerIndex, items[index+1:], keyBuffer)
 		} else if err != nil {
 			break
 		}

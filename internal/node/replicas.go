@@ -152,6 +152,7 @@ func (w *worker) handleTick() (busy bool) {
 		}
 	}
 	w.allowWallClocks()
+	w.updateHealth()
 	w.ready.Store(!slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
 		return w.shards[shard] == nil || !w.shards[shard].IsServing()
 	}))

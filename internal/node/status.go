@@ -15,6 +15,11 @@ func (v *service) GetStatus(ctx context.Context, request *nodev1.GetStatusReques
 			return nil, convertError(err)
 		}
 	}
+	if request.ProbedNodeId != 0 {
+		if err := v.node.probeNode(ctx, request.ProbedNodeId); err != nil {
+			return nil, err
+		}
+	}
 	return v.node.getStatus(ctx, !request.OmitReplicas)
 }
 
@@ -57,7 +62,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())
 	}
-	if reason := s.monitor.slowReason.Load(); reason != nil {
+	if reason := cmp.Or(s.monitor.slowReason.Load(), s.health.probationReason.Load()); reason != nil {
 		status.SlowReason = *reason
 	}
 	space := s.space.report.Load()
@@ -74,7 +79,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 		status.Problem = "the clocks of the reachable nodes disagree, and no time has a majority"
 	} else if tables.MaintenanceProblem != "" {
 		status.Problem = "a table compaction failed and is being retried: " + tables.MaintenanceProblem
-	} else if problem := s.flushProblem.Load(); problem != nil {
+	} else if problem := cmp.Or(s.flushProblem.Load(), s.health.fault.Load()); problem != nil {
 		status.Problem = *problem
 	}
 

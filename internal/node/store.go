@@ -48,6 +48,7 @@ type store struct {
 	repairWakeup    chan struct{}
 	topologyQueries topologyQueries
 	monitor         *monitor
+	health          health
 	space           spaceMonitor
 	// clientLoops excludes the loops of the workers: see selectLoop.
 	clientLoops     []*eventloop.Loop
@@ -126,6 +127,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.transport.Start()
 	s.startJob(s.confirmAddress)
 	s.startJob(s.pollTopologies)
+	s.startJob(s.watchClientAddress)
 	s.startJob(s.monitor.run)
 	s.startJob(s.monitorSpace)
 	s.startJob(s.runRepairs)
@@ -133,11 +135,11 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}
-	for range readerCount {
-		s.startJob(s.runReader)
+	for index := range readerCount {
+		s.startJob(func() { s.runReader(index) })
 	}
-	for range scannerCount {
-		s.startJob(s.runScanner)
+	for index := range scannerCount {
+		s.startJob(func() { s.runScanner(readerCount + index) })
 	}
 	return s, nil
 }
@@ -301,7 +303,7 @@ func (s *store) checkHealth() (flags transport.Flags) {
 	s.logStalled.Store(stall > maxLogStall || err != nil)
 	// Another leader is no faster if the peers' disks stall too.
 	stalled := err != nil || stall > maxLogStall && stall > outlierFactor*s.monitor.pinger.estimatePeerStall()
-	if unfit := stalled || s.stopping.Load() || s.flushProblem.Load() != nil || s.monitor.slowReason.Load() != nil; s.unfit.Swap(unfit) != unfit {
+	if unfit := s.updateFault() || stalled || s.stopping.Load() || s.flushProblem.Load() != nil || s.monitor.slowReason.Load() != nil; s.unfit.Swap(unfit) != unfit {
 		if stalled {
 			s.logger.Warn("the log is stalled; handing over leadership", "stall", stall, "error", err)
 		}

@@ -69,6 +69,8 @@ type worker struct {
 	// servedCount counts the replies without an error.
 	servedCount     atomic.Uint64
 	isLightlyLoaded atomic.Bool
+	// hasShards is set if the topology places a shard on this worker, and knowsLeader if any replica has a leader.
+	hasShards, knowsLeader atomic.Bool
 	// stopped is closed when the worker's goroutine has ended.
 	stopped chan struct{}
 

@@ -31,6 +31,7 @@ type Peer struct {
 	// sightings has the latest one last.
 	sightings []sighting
 	clock     peerClock
+	losses    lossStreak
 }
 
 // GetNodeID returns the peer's node ID.
@@ -129,6 +130,7 @@ func (p *Peer) detachConnection(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connection.CompareAndSwap(c, nil) {
+		p.losses.addLoss(p.transport.tickCount.Load())
 		p.transport.config.OnPeerChange(p, false)
 	}
 }

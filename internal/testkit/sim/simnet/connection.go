@@ -71,6 +71,9 @@ func (p *pipe) sendSegment(data []byte, port string) {
 	if hostFaults.LossProbability > 0 && p.random.Float64() < hostFaults.LossProbability {
 		latency += RetransmissionTimeout
 	}
+	if port == hostFaults.LimitedPort && len(data) > hostFaults.MaxWriteSize {
+		latency += time.Hour
+	}
 	if arrivalTime := time.Now().Add(latency); arrivalTime.After(p.lastArrivalTime) {
 		p.lastArrivalTime = arrivalTime
 	}

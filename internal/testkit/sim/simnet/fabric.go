@@ -40,6 +40,9 @@ type HostFaults struct {
 	Delay time.Duration
 	// LossProbability is that of a Write being sent again after RetransmissionTimeout. Later Writes wait for it.
 	LossProbability float64
+	// A Write of more than MaxWriteSize bytes on a connection to LimitedPort stalls it for an hour, like a wrong MTU.
+	MaxWriteSize int
+	LimitedPort  string
 }
 
 // RetransmissionTimeout is the minimum of Linux.
