@@ -30,6 +30,9 @@ A restart must not advance a voter's clock, so it starts no later than its own w
 | The quantiles of a node's peers instead of a shard's voters | Two leaders of a shard have different peers, so their majorities need not overlap |
 | Add half of a round trip to each sample | The delay can be in one direction only |
 
+**A mistake on the way.** With only the bound of 2 s, a node with a slow worker started 1 s behind, and later gave that time to five restarted peers. Seed 51741 then found
+a lease too long in 5 of 6 schedules. A start now takes its own wall clock if that lies within a sample's bounds, and otherwise waits up to 8 s for a sample within 200 ms.
+
 ## What remains
 
 A steady clock slews by 0.1% toward a wall clock that is up to 10 s ahead. A TTL includes the slew that is pending on its leader when it starts.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
 )
@@ -13,6 +14,9 @@ const (
 	maxLateTicks = 2 * responseTicks
 	// retainedTicks is the time for which the estimate of a disconnected peer is kept. It exceeds the age of a stale read.
 	retainedTicks = int64(RequirementDuration / TickInterval)
+	// A steady clock starts from an estimate that may be more than maxStartErrorMs low only after maxStartWaitTicks.
+	maxStartErrorMs   = 2 * int64(TickInterval/time.Millisecond)
+	maxStartWaitTicks = 8 * responseTicks
 )
 
 // peerClock estimates a peer's clock minus Transport.GetElapsedMilli, from the frames of one connection.
@@ -26,9 +30,11 @@ type peerClock struct {
 	isCurrent bool
 	// offset is the estimate, and highestOffset plus maxDelay bounds the peer's clock from above.
 	offset, highestOffset, maxDelay int64
+	// firstOffset is the sample that maxDelay belongs to.
+	firstOffset int64
 	// frameTime and frameOffset are those of the latest sample.
-	frameTime, frameOffset int64
-	lateTicks, unusedTicks int64
+	frameTime, frameOffset           int64
+	ageTicks, lateTicks, unusedTicks int64
 }
 
 // addSample takes the time of a frame that is read at now, on a connection whose hello was sent at helloTime.
@@ -44,7 +50,7 @@ func (c *peerClock) addSample(frameTime int64, isSteady bool, now, helloTime int
 			*c = peerClock{}
 			return fmt.Errorf("the first sample of the peer's clock may be %d ms old, the limit is %d ms", maxDelay, clock.MaxSampleDelayMs)
 		}
-		*c = peerClock{isKnown: true, isCurrent: true, isSteady: isSteady, offset: offset, highestOffset: offset, maxDelay: maxDelay}
+		*c = peerClock{isKnown: true, isCurrent: true, isSteady: isSteady, offset: offset, highestOffset: offset, firstOffset: offset, maxDelay: maxDelay}
 	}
 	c.offset, c.highestOffset = max(c.offset, offset), max(c.highestOffset, offset)
 	c.frameTime, c.frameOffset = frameTime, offset
@@ -60,13 +66,23 @@ func (c *peerClock) handleTick(tick int64, isConnected bool) (isContradicted boo
 		}
 		return false
 	}
-	if tick%decayTicks == 0 {
+	if c.ageTicks++; tick%decayTicks == 0 {
 		c.offset = max(c.offset-1, c.frameOffset)
 	}
 	if c.lateTicks++; clock.IsAgreement(c.frameOffset, c.offset) {
 		c.lateTicks = 0
 	}
 	return c.lateTicks > maxLateTicks
+}
+
+// getStartOffset returns the peer's clock for the start of the steady clock, which keeps any error of it for long.
+// The wall clock replaces a late sample if the peer's clock can be that late, and otherwise a better sample is awaited.
+func (c *peerClock) getStartOffset(wall int64) (offset int64, isPrecise bool) {
+	maxOffset := c.firstOffset + c.maxDelay
+	if wall <= maxOffset && clock.IsAgreement(wall, c.offset) {
+		return max(wall, c.offset), true
+	}
+	return c.offset, maxOffset-c.offset <= maxStartErrorMs || c.ageTicks >= maxStartWaitTicks
 }
 
 // GetClusterClock returns the estimate of cluster time, relative to GetElapsedMilli.
@@ -105,6 +121,9 @@ func (t *Transport) updateClusterClock(tick int64) {
 		hasSample := isConnected && estimate.isCurrent || !isConnected && !isStarted && estimate.isKnown
 		if isConnected || hasSample || peer.isRequired() {
 			samples.NodeCount++
+		}
+		if hasSample && !isStarted {
+			estimate.offset, hasSample = estimate.getStartOffset(samples.Wall)
 		}
 		switch {
 		case !hasSample:

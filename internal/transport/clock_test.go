@@ -48,6 +48,22 @@ func TestPeerClock_StartsFromNoFrameThatMayHaveWaited(t *testing.T) {
 	require.False(t, estimate.isKnown)
 }
 
+func TestPeerClock_GivesAStartNoLateSample(t *testing.T) {
+	const delay, wrongWall = 1000, 0
+	estimate := &peerClock{}
+	require.NoError(t, estimate.addSample(peerOffsetMs, true, delay, 0))
+	offset, isPrecise := estimate.getStartOffset(peerOffsetMs)
+	require.True(t, isPrecise)
+	require.EqualValues(t, peerOffsetMs, offset)
+	_, isPrecise = estimate.getStartOffset(wrongWall)
+	require.False(t, isPrecise)
+
+	require.NoError(t, estimate.addSample(peerOffsetMs+delay, true, delay, 0))
+	offset, isPrecise = estimate.getStartOffset(wrongWall)
+	require.True(t, isPrecise)
+	require.EqualValues(t, peerOffsetMs, offset)
+}
+
 func TestPeerClock_NeedsANewConnectionIfItsSamplesKeepDisagreeing(t *testing.T) {
 	estimate := startPeerClock(t)
 	require.NoError(t, estimate.addSample(peerOffsetMs, true, 30_000, 0))
