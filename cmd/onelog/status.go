@@ -77,6 +77,8 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 		health = "some nodes do not know cluster time"
 	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.IsDiskFull }):
 		health = "available, with full disks"
+	case slices.ContainsFunc(status.Nodes, cluster.NodeStatus.CannotServe):
+		health = "available, but some nodes have problems"
 	case !status.Healthy:
 		health = "available, not at its placement"
 	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.SlowReason != "" }):
@@ -131,7 +133,9 @@ func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
 	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tLAG\tLOG\tREPLAY\tTABLES")
 	for _, node := range nodes {
 		state := node.State
-		if state == "active" && !node.Ready {
+		if state == "active" && node.CannotServe() && !node.Ready {
+			state = "not serving"
+		} else if state == "active" && !node.Ready {
 			state = "catching up"
 		}
 		if node.SlowReason != "" {

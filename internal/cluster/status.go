@@ -237,12 +237,15 @@ func (s *Survey) GetStatus() *Status {
 	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
 	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0 &&
-		len(result.DamagedReplicas) == 0 && !slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull })
+		len(result.DamagedReplicas) == 0 && !slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull || node.CannotServe() })
 	result.Healthy = result.Healthy && !slices.ContainsFunc(s.Topology.Nodes, s.hasUnrecordedLocation)
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
 }
+
+// CannotServe reports whether a running node with replicas has a problem.
+func (n NodeStatus) CannotServe() bool { return n.ReplicaCount > 0 && n.Problem != "" }
 
 func listSpreadShards(topology *nodev1.Topology) []uint32 {
 	shardIDs := []uint32{}
@@ -305,7 +308,8 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 			continue
 		}
 		shard.Voters = append(shard.Voters, member.NodeId)
-		if report.FindReplica(member).GetCaughtUp() {
+		// A replica stays caught up when it is cut off from a leader that the others have.
+		if replica := report.FindReplica(member); replica.GetCaughtUp() && (replica.LeaderNodeId != 0 || !report.HasConfirmedLeader()) {
 			shard.LiveVoterCount++
 		}
 	}

@@ -25,7 +25,7 @@ func summarizeEditedStatuses(edit func(statuses map[uint32]*nodev1.NodeStatus)) 
 		survey.Statuses[id], survey.Failures[id] = &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_ACTIVE, Node: descriptor}, errors.New("timeout")
 		for shardID := range uint32(3) {
 			survey.Statuses[id].Replicas = append(survey.Statuses[id].Replicas, &nodev1.ReplicaStatus{
-				ShardId: shardID, ReplicaId: uint64(id), IsLeader: id == 1, Term: 2, CaughtUp: true, Membership: membership,
+				ShardId: shardID, ReplicaId: uint64(id), IsLeader: id == 1, LeaderNodeId: 1, Term: 2, CaughtUp: true, Membership: membership,
 				LastIndex: 10, MatchIndexes: []uint64{10, 10, 10},
 			})
 		}
