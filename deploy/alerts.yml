@@ -36,7 +36,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is damaged, cannot write, or has no majority of clocks"
+          summary: "{{ $labels.instance }} is damaged, has a full disk, or cannot serve"
           description: "'onelog status' names the cause."
       - alert: OneLogDamagedReplica
         expr: onelog_damaged_replicas > 0
