@@ -19,9 +19,9 @@ func newTrustCommand() *cobra.Command {
 		Use:   "trust-disks [SHARD...]",
 		Short: "Let shards resume that wait for evidence of current disks",
 		Long: `After a reboot, a replica votes only once enough other voters have shown that its disk is current.
-This command ends that wait in the given shards (default: all that have no leader). If one of their
-disks was rolled back, acknowledged writes may be lost, so start the missing nodes instead if you can.
-Without --accept-data-loss, the command only lists the waiting replicas.`,
+This command ends that wait in the given shards (default: all that have no leader), and fails unless they
+get one. If one of their disks was rolled back, acknowledged writes may be lost, so start the missing
+nodes instead if you can. Without --accept-data-loss, the command only lists the waiting replicas.`,
 	}
 	flags := addAdminFlags(command, changeTimeout)
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "let the waiting replicas vote")
@@ -47,7 +47,7 @@ Without --accept-data-loss, the command only lists the waiting replicas.`,
 		waiting := survey.ListWaitingReplicas(shardIDs)
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
-			if err := admin.TrustDisks(command.Context(), survey, waiting); err != nil {
+			if waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs); err != nil {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -91,4 +92,39 @@ func (c *Client) TrustDisks(ctx context.Context, survey *Survey, waiting []Shard
 		}
 		return nil
 	})
+}
+
+// TrustDisksUntilLed repeats TrustDisks until the given shards have had a leader, and returns the trusted replicas. Without
+// shardIDs it covers the shards that have none in the first survey. A replica of a starting node reports its wait only later.
+func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardIDs []uint32) (trusted []ShardProblem, err error) {
+	trusted, shardIDs = []ShardProblem{}, slices.Clone(shardIDs)
+	if len(shardIDs) == 0 {
+		shardIDs = make([]uint32, len(survey.Shards))
+		for index := range shardIDs {
+			shardIDs[index] = uint32(index)
+		}
+	}
+	err = Retry(ctx, func() error {
+		if survey == nil {
+			survey = c.TakeSurvey(ctx)
+		}
+		defer func() { survey = nil }()
+		if shardIDs = slices.DeleteFunc(shardIDs, func(id uint32) bool { return survey.Shards[id].HasConfirmedLeader() }); len(shardIDs) == 0 {
+			return nil
+		}
+		waiting := survey.ListWaitingReplicas(shardIDs)
+		if err := c.TrustDisks(ctx, survey, waiting); err != nil {
+			return retry.MarkPermanent(err)
+		}
+		for _, replica := range waiting {
+			if !slices.ContainsFunc(trusted, func(other ShardProblem) bool {
+				return other.ShardID == replica.ShardID && other.NodeID == replica.NodeID
+			}) {
+				trusted = append(trusted, replica)
+			}
+		}
+		return fmt.Errorf(`%d shards, such as %d, have no leader after the disks of %d replicas were trusted: start a majority of their nodes, or see "onelog recover"`,
+			len(shardIDs), shardIDs[0], len(trusted))
+	})
+	return trusted, err
 }

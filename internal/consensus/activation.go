@@ -7,6 +7,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // trustedTermGap exceeds the terms that a rollback can have lost. A second history
@@ -23,6 +24,9 @@ type activation struct {
 	// votes for no shorter one, its own included.
 	hasCompared bool
 	floor       logEnd
+	// leaderlessTicks counts since the later of the last leader and the last comparison. hasLowestFloor describes that comparison.
+	leaderlessTicks int
+	hasLowestFloor  bool
 	// comparison is not nil while answers are missing.
 	comparison *comparison
 	// tailLoss is the log's at the replica's start.
@@ -33,6 +37,13 @@ type activation struct {
 
 // AssumeCurrent gives the replica the host's evidence that its disk is current.
 func (g *Group) AssumeCurrent() { g.activation.isCurrent, g.activation.comparison = true, nil }
+
+// InheritEvidence continues the activation of the same replica from before a snapshot.
+func (g *Group) InheritEvidence(previous *Group) {
+	if !g.activation.isCurrent {
+		g.activation = previous.activation
+	}
+}
 
 // IsDiskCurrent reports whether the disk will be current once all appends so far are durable.
 func (g *Group) IsDiskCurrent() bool {
@@ -104,6 +115,10 @@ func (g *Group) handleActivationMessage(link Link, m *wire.Message) {
 		}
 	default:
 		g.recordWitness(link.GetNodeID(), m.Kind)
+		// All voters that this replica knows may have been replaced.
+		if c := g.activation.comparison; c != nil && IsFromLeader(m.Kind) && c.answers[m.From].term == 0 {
+			g.requestAnswer(&nodev1.Member{ReplicaId: m.From, NodeId: link.GetNodeID(), StoreId: link.GetLiveStoreID()})
+		}
 	}
 }
 
@@ -122,8 +137,13 @@ func (g *Group) reviseEvidence(nodeID uint32) {
 func (g *Group) tickActivation() {
 	g.tickDivergence()
 	// A leader brings the log up to the floor, which ends the comparison.
-	if !g.IsDiskCurrent() && g.activation.comparison != nil && g.leaderID == 0 {
+	switch a := &g.activation; {
+	case g.IsDiskCurrent() || g.leaderID != 0:
+		a.leaderlessTicks = 0
+	case a.comparison != nil:
 		g.tickComparison()
+	case a.hasCompared && g.active:
+		g.tickFloor()
 	}
 }
 

@@ -220,3 +220,80 @@ func TestDivergence_StopsEveryReplica(t *testing.T) {
 		})
 	}
 }
+
+// The replica's log has only voters that no longer answer. Its leader has a later membership.
+func TestComparison_AsksALeaderThatItsMembershipLacks(t *testing.T) {
+	g := newLedGroupOfFive(t)
+	r := g.rollBack(3, len(g.hosts[3].records))
+	r.membership = r.membership.CloneVT()
+	r.membership.Version--
+	for _, voter := range r.membership.Members {
+		if voter.NodeId != 3 {
+			voter.StoreId++
+		}
+	}
+	require.False(t, g.runComparison(r, func(m wire.Message) bool { return !IsFromLeader(m.Kind) }))
+	g.hosts[1].replica.Audit()
+	require.True(t, g.runComparison(r, deliverAll))
+}
+
+// passFloorTimeout runs the ticks after which a replica has the lowest floor.
+func (g *testGroup) passFloorTimeout(r *Group, isDelivered func(wire.Message) bool) {
+	for range floorTimeoutTicks + 2*stableTicks {
+		r.tickActivation()
+		g.runUntilIdle(isDelivered)
+	}
+}
+
+func isComparisonMessage(m wire.Message) bool {
+	return m.Kind == wire.KindCompare || m.Kind == wire.KindCompareResponse
+}
+
+func TestComparison_LowersAnUnreachableFloorOnlyPastUncommittedEntries(t *testing.T) {
+	for name, holders := range map[string][]uint64{"uncommitted": {1}, "committed": {1, 2, 3}} {
+		g := newLedGroupOfFive(t)
+		recordCount := len(g.hosts[3].records)
+		g.submitOperation(1, name)
+		g.runUntilIdle(connectNodes(holders...))
+		r := g.rollBack(3, recordCount)
+		require.True(t, g.runComparison(r, isComparisonMessage))
+		require.False(t, r.IsDiskCurrent())
+		g.passFloorTimeout(r, isComparisonMessage)
+		require.Equal(t, len(holders) == 1, r.IsDiskCurrent(), name)
+
+		term := g.hosts[2].replica.term
+		g.passFloorTimeout(r, isComparisonMessage)
+		require.Equal(t, term, g.hosts[2].replica.term, "%s: a second fence", name)
+	}
+}
+
+// The leader holds an acknowledgement from before the rollback, and answers only the first comparison.
+func TestComparison_LowersAnUnreachableFloorOnlyAfterAFence(t *testing.T) {
+	g := newLedGroupOfFive(t)
+	recordCount := len(g.hosts[3].records)
+	g.submitOperation(1, "on two disks")
+	g.runUntilIdle(connectNodes(1, 3))
+	r := g.rollBack(3, recordCount)
+	require.True(t, g.runComparison(r, isComparisonMessage))
+	g.passFloorTimeout(r, func(m wire.Message) bool { return isComparisonMessage(m) && connectNodes(2, 3, 4, 5)(m) })
+	require.True(t, r.IsDiskCurrent())
+	for range 3 {
+		g.hosts[1].replica.Tick()
+		g.runUntilIdle(connectNodes(1, 2))
+	}
+	g.requireResponse(1, outcomeUnknown)
+}
+
+func TestComparison_LowersAnUnreachableFloorNotPastTheOnlyAnswerWithTheNewestMembership(t *testing.T) {
+	r := newTestGroup(t, 5).rollBack(1, 0)
+	newest := r.membership.CloneVT()
+	newest.Version++
+	c := &comparison{fenceTerm: 1, seeksLowestFloor: true, memberships: []*nodev1.Membership{newest}, answers: map[uint64]answer{}}
+	for _, other := range newest.Members[1:] {
+		c.answers[other.ReplicaId] = answer{term: 1, end: logEnd{1, 36}, membershipVersion: r.membership.Version}
+	}
+	c.answers[newest.Members[1].ReplicaId] = answer{term: 1, end: logEnd{1, 37}, membershipVersion: newest.Version}
+	r.activation.comparison = c
+	r.advanceComparison()
+	require.EqualValues(t, 37, r.activation.floor.index)
+}

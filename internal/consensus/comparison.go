@@ -37,7 +37,9 @@ type comparison struct {
 	nonce uint64
 	// fenceTerm is 0 until a fence is needed.
 	fenceTerm uint64
-	ticks     int
+	// seeksLowestFloor implies a fence.
+	seeksLowestFloor bool
+	ticks            int
 	// memberships has the newest applied membership that is known, and then the
 	// later ones that are in some log. Any of them may be in effect.
 	memberships []*nodev1.Membership
@@ -52,6 +54,8 @@ type answer struct {
 	end      logEnd
 	isLeader bool
 	tailLoss logstore.TailLoss
+	// membershipVersion is that of the sender's applied membership.
+	membershipVersion uint64
 }
 
 func (g *Group) startComparison(fenceTerm uint64) {
@@ -123,6 +127,8 @@ func (g *Group) advanceComparison() {
 	highest := c.findHighestAnswer()
 	switch {
 	case !hasEnough || g.hasLostOnlyCopy():
+	case c.seeksLowestFloor && !hasAll && c.ticks < stableTicks:
+		// Each further answer may replace a longer one.
 	case hasAll || highest.isLeader || c.fenceTerm != 0:
 		g.finishComparison()
 	case c.ticks >= retryTicks:
@@ -171,8 +177,10 @@ func (g *Group) finishComparison() {
 			g.storeInactiveVote(term, g.id)
 		}
 	}
-	a.floor = logEnd{}
-	g.discardLearnerAnswers()
+	a.floor, a.leaderlessTicks, a.hasLowestFloor = logEnd{}, 0, a.comparison.seeksLowestFloor
+	if g.discardLearnerAnswers(); a.hasLowestFloor {
+		g.discardLongestAnswers()
+	}
 	for _, received := range a.comparison.answers {
 		if received.end.compare(a.floor) > 0 {
 			a.floor = received.end
@@ -197,11 +205,8 @@ func (g *Group) discardLearnerAnswers() {
 			delete(c.answers, listed.ReplicaId)
 		}
 	}
-	for _, membership := range c.memberships {
-		if _, missingCount := g.countAnswers(membership); missingCount > 0 {
-			c.answers = allAnswers
-			return
-		}
+	if !g.hasEnoughAnswers() {
+		c.answers = allAnswers
 	}
 }
 
@@ -253,7 +258,7 @@ func (g *Group) recordAnswer(link Link, m *wire.Message) {
 	}
 	c.mergeMemberships(memberships)
 	c.answers[m.From] = answer{
-		nodeID: link.GetNodeID(), term: m.Term, end: logEnd{m.LogTerm, m.Index}, isLeader: m.Reject,
+		nodeID: link.GetNodeID(), term: m.Term, end: logEnd{m.LogTerm, m.Index}, isLeader: m.Reject, membershipVersion: memberships[0].Version,
 		tailLoss: logstore.TailLoss(min(m.RejectHint, uint64(logstore.TailLossCertain))),
 	}
 	g.advanceComparison()

@@ -63,8 +63,10 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 	var hardState logstore.HardState
 	isCreated := next.ReplicaId > w.getHighestReplicaID(shard)
 	delete(w.unloaded, shard)
-	if previous := w.shards[shard]; previous != nil {
-		if previous.GetID() == next.ReplicaId {
+	previous := w.shards[shard]
+	isSameReplica := previous != nil && previous.GetID() == next.ReplicaId
+	if previous != nil {
+		if isSameReplica {
 			hardState = previous.GetHardState()
 		}
 		w.removeReplica(previous)
@@ -78,6 +80,8 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 	if err == nil {
 		if hosted.evidence.isCreated = isCreated; isCreated {
 			hosted.SetTailLoss(w.store.log.GetTailLoss())
+		} else if isSameReplica {
+			hosted.InheritEvidence(&previous.Group)
 		}
 		err = hosted.Start()
 	}

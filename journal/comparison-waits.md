@@ -1,0 +1,42 @@
+# A comparison left a live majority without a leader
+
+An independent check by a model found five waits after a reboot that nothing ended. This code protects against old disks, so each change has its argument here.
+
+## A snapshot discarded the result
+
+A snapshot builds a new replica, which got the hard state but not the evidence. The replica compared again, and with two nodes down by then it waited for good, also after `trust-disks`.
+
+The new replica now takes over the evidence if its ID is the same. That is safe: the floor and the adopted term bound what an earlier *process* may have acknowledged or voted for, and a snapshot changes
+neither. The marker's bit already survives a snapshot.
+
+## All known voters had been replaced
+
+A replica asked only the voters of the memberships in its own log, and learned later ones only from their answers. It now also asks a leader that writes to it. That is safe: an answer counts only for
+the memberships in which its sender votes, and otherwise can only raise the term and the floor. Its memberships are merged like those of any answer.
+
+## No candidate could reach the floor
+
+The floor was the longest log of all answers. If that replica is a learner, or reaches too few others, nobody can be elected.
+
+The suggestion was to take the lowest floor among the sufficient subsets of the answers. **That alone is unsafe.** B answers without entry e. Leader A, which holds this replica's lost acknowledgement,
+then commits e with B, steps down, and answers. Without A's answer the floor lacks e. A subset is safe only if it would have been a valid comparison by itself, with the others silent. So:
+
+- Its answers come after a fence, because a silent replica may lead.
+- It is sufficient for every known membership.
+- It, or this replica, has the newest applied membership. Otherwise that membership's voters need not hold what earlier ones committed.
+
+A replica does this once, after it has been below its floor without a leader for 4 s. Taking the lowest floor at once would cost a term at every reboot, and give up the protection that further answers provide
+against a second old disk. Repeating it would depose a leader that only this replica cannot reach. The cost is one more term in that case.
+
+## `trust-disks` reported too early
+
+It took one survey, in which a starting node has no replicas. It now repeats until the selected shards have leaders, and otherwise fails after `--timeout`.
+
+## Not fixed
+
+A replica with a marker that has missed a removal counts the removed voter. Counting the newer membership would weaken the check for a marker on an earlier machine: three of five other voters witness a start
+elsewhere, and after one of them is removed, two handshakes of four need not meet a witness. That needs another proof.
+
+A floor also stays unreachable if no subset suffices without the learner, as during a rebuild with three replicas.
+
+Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndIncludesALateNode`.
