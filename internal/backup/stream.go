@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -118,6 +119,10 @@ func readShard(ctx context.Context, client *cluster.Client, address string, requ
 	timeout := cluster.LimitAttemptTimeout(ctx, stallTimeout)
 	return consume(func() (*nodev1.SnapshotChunk, error) {
 		defer time.AfterFunc(timeout, func() { cancel(snapshot.ErrStalled) }).Stop()
-		return stream.Recv()
+		chunk, err := stream.Recv()
+		if errors.Is(err, snapshot.ErrBusy) {
+			err = cluster.MarkProgress(err)
+		}
+		return chunk, err
 	})
 }

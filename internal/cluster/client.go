@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,10 @@ const movePollInterval = time.Second
 type Client struct {
 	*Connections
 	topology atomic.Pointer[nodev1.Topology]
+	// endpoints may outlive every node of the topology.
+	endpoints []string
+	// failedNodes holds the IDs of the nodes whose last checkNode has failed.
+	failedNodes sync.Map
 }
 
 // Connect returns a client of the cluster that most of the endpoints belong to. The
@@ -49,7 +54,9 @@ func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, ex
 		connections.Close()
 		return nil, err
 	}
-	return NewClient(connections, topology), nil
+	client := NewClient(connections, topology)
+	client.endpoints = endpoints
+	return client, nil
 }
 
 // NewClient returns a client that starts with topology. Closing it closes connections.
@@ -125,14 +132,26 @@ func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(addre
 	})
 }
 
-// callEachNode is one attempt of CallLeader.
+// callEachNode is one attempt of CallLeader. While a shard moves, its leader can be a member outside its placement.
 func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(address string) error) error {
 	topology := c.GetTopology()
 	var failures []error
-	for _, nodeID := range topology.Shards[shardID].NodeIds {
+	for pending, tried := slices.Clone(topology.Shards[shardID].NodeIds), map[uint32]bool{}; len(pending) > 0; {
+		// A hung node takes statusTimeout, so only one shard should wait for it.
+		index := max(0, slices.IndexFunc(pending, func(nodeID uint32) bool {
+			_, hasFailed := c.failedNodes.Load(nodeID)
+			return !hasFailed
+		}))
+		nodeID := pending[index]
+		pending = slices.Delete(pending, index, index+1)
 		descriptor := planner.FindNode(topology, nodeID)
-		_, err := c.checkNode(ctx, topology, descriptor)
+		if descriptor == nil || tried[nodeID] {
+			continue
+		}
+		tried[nodeID] = true
+		nodeStatus, err := c.checkNode(ctx, topology, descriptor)
 		if err == nil {
+			pending = append(pending, listMemberNodes(nodeStatus, shardID)...)
 			err = call(descriptor.ClientAddress)
 			// Only the leader makes progress, or aborts a call.
 			if err == nil || retry.IsPermanent(err) || hasProgress(err) {
@@ -146,7 +165,20 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 	return fmt.Errorf("shard %d has no reachable leader: %w", shardID, errors.Join(failures...))
 }
 
-// refreshTopology also asks the metadata group, because all of the shard's former nodes may have left the cluster.
+// listMemberNodes returns the nodes in the membership of a node's replica.
+func listMemberNodes(nodeStatus *nodev1.NodeStatus, shardID uint32) (nodeIDs []uint32) {
+	for _, replica := range nodeStatus.Replicas {
+		if replica.ShardId == shardID {
+			for _, member := range replica.Membership.GetMembers() {
+				nodeIDs = append(nodeIDs, member.NodeId)
+			}
+		}
+	}
+	return nodeIDs
+}
+
+// refreshTopology also asks the metadata group, because all of the shard's former nodes may have left the
+// cluster. If that group has left too, it asks the other nodes and the endpoints.
 func (c *Client) refreshTopology(ctx context.Context, shardID uint32) {
 	topology := c.GetTopology()
 	var addresses []string
@@ -156,16 +188,32 @@ func (c *Client) refreshTopology(ctx context.Context, shardID uint32) {
 	slices.Sort(addresses)
 	if newer, err := FetchTopology(ctx, c.Connections, slices.Compact(addresses)); err == nil {
 		c.offerTopology(newer)
+		return
 	}
+	addresses = slices.Clone(c.endpoints)
+	for _, descriptor := range topology.Nodes {
+		addresses = append(addresses, descriptor.ClientAddress)
+	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	// Each is asked by itself, because the address of a removed node may belong to another cluster by now.
+	_ = RunAll(len(addresses), func(index int) error {
+		newer, err := FetchTopology(ctx, c.Connections, addresses[index:index+1])
+		if err == nil {
+			c.offerTopology(newer)
+		}
+		return err
+	})
 }
 
-// checkNode precedes a long call. It fails quickly for a hung node, and for
-// another cluster's node at the same address.
+// checkNode precedes a long call. It fails quickly for a hung node, and for another cluster's
+// node at the same address. It asks for the replicas, because only those need the node's workers.
 func (c *Client) checkNode(ctx context.Context, topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor) (*nodev1.NodeStatus, error) {
-	nodeStatus, err := c.GetStatus(ctx, descriptor.ClientAddress, true)
+	nodeStatus, err := c.GetStatus(ctx, descriptor.ClientAddress, false)
 	if err != nil {
+		c.failedNodes.Store(descriptor.Id, true)
 		return nil, err
 	}
+	c.failedNodes.Delete(descriptor.Id)
 	return nodeStatus, planner.CheckIdentity(topology, descriptor.Id, nodeStatus)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -24,9 +25,8 @@ const (
 	changeTimeout = 30 * time.Second
 	// confirmationInterval separates two polls of a node within one attempt.
 	confirmationInterval = 200 * time.Millisecond
-	// MaxReadsPerNode bounds the ReadShard streams from one node. It leaves one of
-	// the node's four send slots to repairs, and no stream times out behind others.
-	MaxReadsPerNode = 3
+	// MaxReadsPerNode is the number of ReadShard streams that a node serves at a time.
+	MaxReadsPerNode = snapshot.MaxShardReadCount
 )
 
 // DialFunc opens a lazy connection to a node's client address.

@@ -12,7 +12,9 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -31,6 +33,8 @@ func convertError(err error) error {
 		return nil
 	case errors.Is(err, consensus.ErrRefused), errors.Is(err, consensus.ErrNotLeader):
 		return status.Error(codes.FailedPrecondition, err.Error())
+	case errors.Is(err, snapshot.ErrBusy):
+		return snapshot.ErrBusy
 	case errors.Is(err, errConditionFailed):
 		return status.Error(codes.Aborted, err.Error())
 	case errors.Is(err, engine.ErrDamaged):
@@ -185,6 +189,13 @@ func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_Rea
 				return nil, err
 			}
 		}
+		// The caller cannot tell a longer wait from a hung node.
+		slotCtx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout/2)
+		defer cancel()
+		if s.shardReadSlots.Acquire(slotCtx, 1) != nil {
+			return nil, snapshot.ErrBusy
+		}
+		defer s.shardReadSlots.Release(1)
 		return nil, s.writeSnapshot(ctx, request.ShardId, captureState, limitSendTime(stream.Send, progressTimeout, abort))
 	})
 	return err

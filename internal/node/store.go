@@ -10,9 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
@@ -43,6 +46,7 @@ type store struct {
 	workers         []*worker
 	readJobs        chan readJob
 	snapshots       snapshotLimits
+	shardReadSlots  *semaphore.Weighted
 	checksums       checksumRegistry
 	scanJobs        chan readJob
 	repairWakeup    chan struct{}
@@ -99,6 +103,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
 		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
 		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor), repairWakeup: make(chan struct{}, 1),
+		shardReadSlots: semaphore.NewWeighted(snapshot.MaxShardReadCount),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)

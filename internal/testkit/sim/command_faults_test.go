@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+)
+
+func (s *simulation) backUpWithTimeout(admin *cluster.Client, timeout time.Duration) error {
+	ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: timeout})
+	_, err := backup.Create(ctx, admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}, nil)
+	return err
+}
+
+// The node still answers a status call that needs no worker.
+func TestBackupAndVerify_DoNotWaitForABlockedPreferredLeader(t *testing.T) {
+	const blockTime = time.Minute
+	options := newOptions()
+	options.workerCount, options.shardCount = 1, 12
+	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		leader.blockWorker(blockTime)
+		s.stopWorkload()
+		time.Sleep(2 * time.Second)
+		startTime := time.Now()
+		require.NoError(s.t, s.backUpWithTimeout(admin, recoveryTimeout))
+		require.Equal(s.t, cluster.VerdictIncomplete, admin.VerifyShard(s.newAdminContext(), testedShard).Verdict)
+		require.Less(s.t, time.Since(startTime), 10*time.Second)
+		time.Sleep(blockTime)
+	})
+}
+
+// The client's placement lacks the leader, as the published one does during a move.
+func TestCallLeader_FindsALeaderOutsideThePlacement(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		leader := s.waitUntilBalanced().leaders[testedShard]
+		topology := s.requireAdminClient(s.adminDialer.Dial).GetTopology().CloneVT()
+		topology.Version += 100
+		placed := topology.Shards[testedShard]
+		placed.NodeIds = slices.DeleteFunc(placed.NodeIds, func(nodeID uint32) bool { return nodeID == leader.id })
+		admin := cluster.NewClient(cluster.NewConnections(s.adminDialer.Dial), topology)
+		defer admin.Close()
+		require.NoError(s.t, s.backUpWithTimeout(admin, 10*time.Second))
+	})
+}
+
+func TestCallLeader_AsksTheEndpointsWhenAllKnownNodesHaveLeft(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 2, 1
+	runBubble(t, options, func(s *simulation) {
+		s.startNodes()
+		s.mayHaveDrains.Store(true)
+		previous, next := s.nodes[0], s.nodes[1]
+		_, err := cluster.Initialize(s.ctx, cluster.InitOptions{Addresses: s.getEndpoints()[:1], ShardCount: options.shardCount, ReplicaCount: 1, Dial: s.adminDialer.Dial})
+		require.NoError(s.t, err)
+		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous.requireStatus().ClusterId)
+		require.NoError(s.t, err)
+		defer exporter.Close()
+		operator := cluster.NewClient(cluster.NewConnections(s.adminDialer.Dial), exporter.GetTopology())
+		defer operator.Close()
+		ctx := s.newAdminContext()
+		require.NoError(s.t, addKnownNode(ctx, operator, next))
+		require.NoError(s.t, operator.WaitForMoves(ctx, func(cluster.Progress) {}))
+		require.NoError(s.t, callWithNode(ctx, operator, previous, adminv1.AdminClient.DrainNodes))
+		require.NoError(s.t, operator.WaitForMoves(ctx, func(cluster.Progress) {}))
+		previous.stopProcess()
+		require.NoError(s.t, s.backUpWithTimeout(exporter, 10*time.Second))
+		s.startNodes()
+		s.startWorkload()
+	})
+}
+
+// Two commands with slow consumers ask for all send slots of the leader, each for longer than the backup's timeout.
+func TestBackup_WaitsForTheStreamsOfOtherCommands(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount = 1, 1, 1
+	options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 16<<20, 4<<20, 64<<20, 64<<20
+	runIdleCluster(t, options, func(s *simulation) {
+		for index := range 32 {
+			s.applyOnAny(newPut(fmt.Append(nil, "key", index), string(make([]byte, 512<<10))), s.nodes...)
+		}
+		var streams sync.WaitGroup
+		defer streams.Wait()
+		for range 2 {
+			exporter := s.requireAdminClient(s.adminDialer.Dial)
+			for range 2 {
+				streams.Go(func() {
+					assert.NoError(s.t, backup.StreamRecords(s.ctx, exporter, testedShard, func(uint64) error { return nil },
+						func(keyspace.Kind, []byte, keyspace.Record) error {
+							time.Sleep(time.Second)
+							return nil
+						}))
+				})
+			}
+		}
+		time.Sleep(time.Second)
+		require.NoError(s.t, s.backUpWithTimeout(s.requireAdminClient(s.adminDialer.Dial), 2*time.Second))
+	})
+}
