@@ -19,7 +19,7 @@ const (
 
 // spaceView is the result of UpdateSpace.
 type spaceView struct {
-	hasLowMember, lacksSpace, isExcluded bool
+	hasLowMember, lacksSpace, isOutOfSpace, isExcluded bool
 }
 
 // exclusion is a leader's state of a member that is excluded, and zero for any other.
@@ -34,6 +34,9 @@ func (g *Group) HasLowMember() bool { return g.space.hasLowMember }
 
 // LacksSpace reports whether every live majority has a voter that is low on space.
 func (g *Group) LacksSpace() bool { return g.space.lacksSpace }
+
+// IsOutOfSpace reports whether every live majority has a voter that is out of space.
+func (g *Group) IsOutOfSpace() bool { return g.space.isOutOfSpace }
 
 // IsExcluded reports whether the replica is out of space, and a majority commits without it.
 func (g *Group) IsExcluded() bool { return g.space.isExcluded }
@@ -57,7 +60,7 @@ func (g *Group) UpdateSpace(ownFlags transport.Flags) {
 	canExclude, lacksSpace := hasMajorityWithout(transport.FlagOutOfSpace), hasLowMember && !hasMajorityWithout(transport.FlagLowOnSpace)
 	// No exclusion begins in a shard that has stopped growing, whose members dip into their reserves as they rewrite it.
 	isExcluded := canExclude && ownFlags&transport.FlagOutOfSpace != 0 && (g.space.isExcluded || !lacksSpace)
-	g.space = spaceView{hasLowMember, lacksSpace, isExcluded}
+	g.space = spaceView{hasLowMember, lacksSpace, lacksSpace && !canExclude, isExcluded}
 	for index := range g.members {
 		if follower := &g.members[index]; g.leader != nil && follower.throttled && canExclude && hasFlag(follower, transport.FlagOutOfSpace) {
 			g.tickExclusion(follower)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -18,6 +20,11 @@ import (
 
 // maxWorkspace exceeds what the rewrite of a large shard writes before it frees any table.
 const maxWorkspace = 512 << 20
+
+// newReplicaDelay follows a new replica that did not fit, because each attempt takes the reserve for a moment.
+const newReplicaDelay = 10 * time.Second
+
+var errNoSpaceForReplica = fmt.Errorf("no space for another replica: %w", engine.ErrNoSpace)
 
 // spaceReport is the result of one measurement. The zero value reports no problem.
 type spaceReport struct {
@@ -79,6 +86,8 @@ func (s *spaceSample) buildReport(previous transport.Flags) *spaceReport {
 type spaceMonitor struct {
 	wake   chan struct{}
 	report atomic.Pointer[spaceReport]
+	// newReplicaTime is the elapsed time until which no new replica is received.
+	newReplicaTime atomic.Int64
 }
 
 func (m *spaceMonitor) initialize() {
@@ -130,15 +139,36 @@ func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
 	return next, nil
 }
 
-// limitSnapshotSize lets an excluded replica install only a snapshot that frees space.
+// limitSnapshotSize lets an excluded replica install only a snapshot that frees space, and a new
+// replica of a data shard only one that does not put the node out of space.
 func (s *store) limitSnapshotSize(ctx context.Context, shard uint32, installer *engine.Installer) error {
-	if !s.space.report.Load().isLow() {
+	w := s.getWorker(shard)
+	var isNew bool
+	isExcluded, err := callWorker(ctx, w, func() (bool, error) {
+		isNew = w.shards[shard] == nil && w.unloaded[shard] == nil
+		return w.shards[shard] != nil && w.shards[shard].IsExcluded(), nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case isExcluded && s.space.report.Load().isLow():
+		return installer.ForbidGrowth()
+	case isNew && shard != keyspace.MetadataShard:
+		if s.transport.GetElapsedMilli() < s.space.newReplicaTime.Load() {
+			return errNoSpaceForReplica
+		}
+		installer.SetSpaceCheck(s.checkSpaceForReplica)
+		return s.checkSpaceForReplica()
+	default:
 		return nil
 	}
-	w := s.getWorker(shard)
-	isExcluded, err := callWorker(ctx, w, func() (bool, error) { return w.shards[shard] != nil && w.shards[shard].IsExcluded(), nil })
-	if err != nil || !isExcluded {
+}
+
+func (s *store) checkSpaceForReplica() error {
+	report, err := s.measureSpace(s.space.report.Load())
+	if err != nil || report.flags&transport.FlagOutOfSpace == 0 {
 		return err
 	}
-	return installer.ForbidGrowth()
+	s.space.newReplicaTime.Store(s.transport.GetElapsedMilli() + newReplicaDelay.Milliseconds())
+	return errNoSpaceForReplica
 }

@@ -131,6 +131,10 @@ func (s *Shard) startTask(task *Task) {
 	case s.LacksSpace() && s.leader != nil && request.AddsData(task.Request):
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull,
 			fmt.Sprintf("the disks of shard %d are full, so it accepts only reads and deletes until space is free: see onelog status", s.GetShard())))
+	case s.IsOutOfSpace() && s.leader != nil && task.IsWrite() && task.Request.Idempotency != nil:
+		// Its record outlasts the shortage, and the rest of the reserve is for the rewrites.
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull,
+			fmt.Sprintf("the disks of shard %d have no space for an idempotency record: delete without an idempotency key until space is free", s.GetShard())))
 	case task.IsWrite() && s.leader != nil && s.leader.isStalled():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonCommitStalled, fmt.Sprintf("a majority of shard %d cannot append, because its disks are full or stalled: see onelog status", s.GetShard())))
 	case task.IsWrite() && s.refusesWrites && s.IsThrottled():

@@ -22,6 +22,16 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/engine", "TestRewrite_LosesNoRecordWhenAnyReadFails"}},
 	},
 	{
+		name:         "idempotency_records_take_the_reserve",
+		replacements: []replacement{{"internal/consensus/space.go", "lacksSpace && !canExclude", "false"}},
+		tests:        []testName{nameSimulationTest("TestFullDisks_KeepTheReserveFromIdempotencyRecords")},
+	},
+	{
+		name:         "new_replicas_take_the_reserve",
+		replacements: []replacement{{"internal/node/reserve.go", "case isNew && ", "case isNew && false && "}},
+		tests:        []testName{nameSimulationTest("TestFullDisks_KeepTheReserveFromNewReplicas")},
+	},
+	{
 		name:         "damaged_log_is_a_witness",
 		replacements: []replacement{{"internal/consensus/comparison.go", "RejectHint: uint64(tailLoss),", "RejectHint: uint64(tailLoss) * 0,"}},
 		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},

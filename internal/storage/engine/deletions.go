@@ -1,9 +1,18 @@
 package engine
 
-import "github.com/dorellpay/onelog/internal/shardtime"
+import (
+	"github.com/cespare/xxhash/v2"
 
-// maxSampleCount bounds the lookups of one keySample.
-const maxSampleCount = 16
+	"github.com/dorellpay/onelog/internal/shardtime"
+)
+
+const (
+	// maxSampleCount bounds the lookups of one keySample.
+	maxSampleCount = 16
+	// A flush looks up one deleted key in every storedBytes/bytesPerSampleStep. If the deleted records are a fifth
+	// of the shard, that is expected to include 8 of them, even if they are all of the largest size, 1 MiB.
+	bytesPerSampleStep = 8 * 5 << 20
+)
 
 // keySample holds every 2^shift-th key, and so covers a sequence of unknown length evenly.
 type keySample struct {
@@ -24,13 +33,16 @@ func (s *keySample) addKey(key []byte) {
 	s.keys = append(s.keys, key)
 }
 
-// tombstoneSample samples deleted and expired keys apart, because many short-lived tokens would hide a few deletions.
-type tombstoneSample struct{ deleted, expired keySample }
+// tombstoneSample keeps deleted and expired keys apart, because many short-lived tokens would hide a few deletions.
+type tombstoneSample struct {
+	deletedKeys [][]byte
+	expired     keySample
+}
 
 // addTombstone takes the memtable's entry for a key that a flush writes as a tombstone.
 func (s *tombstoneSample) addTombstone(key, value []byte) {
 	if len(value) == 0 {
-		s.deleted.addKey(key)
+		s.deletedKeys = append(s.deletedKeys, key)
 	} else {
 		s.expired.addKey(key)
 	}
@@ -38,18 +50,37 @@ func (s *tombstoneSample) addTombstone(key, value []byte) {
 
 // estimateHiddenBytes returns the size of the live records in the tables that the tombstones will hide.
 func (e *Engine) estimateHiddenBytes(tombstones *tombstoneSample, shardTime *shardtime.Time) (size uint64) {
-	for _, sample := range [...]*keySample{&tombstones.deleted, &tombstones.expired} {
-		for _, key := range sample.keys {
-			// A failed read only lowers the estimate. The event listener reports corruption.
-			value, closer, err := e.db.Get(key)
-			if err != nil {
-				continue
-			}
-			if _, isLive := getExpiry(key, value, shardTime); isLive {
-				size += uint64(len(key)+len(value)) * sample.count / uint64(len(sample.keys))
-			}
-			_ = closer.Close()
+	for _, key := range tombstones.expired.keys {
+		size += e.getLiveSize(key, shardTime) * tombstones.expired.count / uint64(len(tombstones.expired.keys))
+	}
+	if len(tombstones.deletedKeys) == 0 {
+		return size
+	}
+	// An error only enlarges the sample.
+	span := e.findShard(tombstones.deletedKeys[0]).span
+	storedBytes, _ := e.db.EstimateDiskUsage(span.StateKey, span.End)
+	// The hash selects the keys, because a stride can miss every large record of a regular layout.
+	keysPerSample := max(min(storedBytes/bytesPerSampleStep, uint64(len(tombstones.deletedKeys))/maxSampleCount), 1)
+	for _, key := range tombstones.deletedKeys {
+		if xxhash.Sum64(key)%keysPerSample == 0 {
+			size += e.getLiveSize(key, shardTime) * keysPerSample
 		}
 	}
 	return size
+}
+
+// getLiveSize returns 0 after a failed read, which only lowers the estimate. The event listener reports corruption.
+func (e *Engine) getLiveSize(key []byte, shardTime *shardtime.Time) uint64 {
+	if !e.MayContain(key) {
+		return 0
+	}
+	value, closer, err := e.db.Get(key)
+	if err != nil {
+		return 0
+	}
+	defer closer.Close()
+	if _, isLive := getExpiry(key, value, shardTime); !isLive {
+		return 0
+	}
+	return uint64(len(key) + len(value))
 }

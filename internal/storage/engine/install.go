@@ -23,6 +23,8 @@ type Installer struct {
 	lastKey []byte
 	// maxSize is 0 unless ForbidGrowth has set it.
 	maxSize uint64
+	// spaceCheck is nil unless SetSpaceCheck has set it.
+	spaceCheck func() error
 	// The expiry times of data records and of idempotency records.
 	deadlines, retentions stagedHistogram
 	err                   error

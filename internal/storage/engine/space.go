@@ -50,9 +50,12 @@ func (i *Installer) ForbidGrowth() error {
 	return err
 }
 
-// CheckSize follows the last Add, and applies ForbidGrowth to all records.
+// SetSpaceCheck makes the installation fail with the error of check, which follows each table.
+func (i *Installer) SetSpaceCheck(check func() error) { i.spaceCheck = check }
+
+// CheckSize follows the last Add, and applies ForbidGrowth and SetSpaceCheck to all records.
 func (i *Installer) CheckSize() error {
-	if i.maxSize == 0 {
+	if i.maxSize == 0 && i.spaceCheck == nil {
 		return nil
 	}
 	return cmp.Or(i.writer.finishTable(), i.checkSpace())
@@ -60,6 +63,9 @@ func (i *Installer) CheckSize() error {
 
 // checkSpace counts the finished tables.
 func (i *Installer) checkSpace() error {
+	if i.spaceCheck != nil {
+		return i.spaceCheck()
+	}
 	if i.maxSize == 0 {
 		return i.writer.engine.checkFreeSpace(0)
 	}

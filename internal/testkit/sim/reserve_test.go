@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func TestFullDisks_KeepTheReserveFromIdempotencyRecords(t *testing.T) {
+	runScenario(t, newFullDiskOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		count, refusalCount := s.fillAllDisks(0, s.nodes...), 0
+		// Each decline is stored with the record's value, and together they exceed the free space.
+		for index := range smallDiskSize / 2 / fillerSize {
+			declined := newRequest(&onelogv1.Operation{
+				Type: request.Delete, Key: newFiller(index%count, 0).Operations[0].Key, Condition: onelogv1.Condition_CONDITION_VERSION, ExpectedVersion: 1 << 40,
+			})
+			declined.Idempotency = newIdempotency(index, time.Hour)
+			if response := s.sendThroughClient(declined, recoveryTimeout); response.Outcome != request.ConditionFailed {
+				require.Equal(s.t, request.ReasonDiskFull, response.Error.GetReason(), "%v", response)
+				refusalCount++
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Positive(s.t, refusalCount)
+		for index := range count / 2 {
+			s.deleteFiller(index)
+		}
+		s.waitUntilDisksHaveSpace(15 * time.Second)
+		s.healAll()
+	})
+}
+
+func TestFullDisks_KeepTheReserveFromNewReplicas(t *testing.T) {
+	options := newFullDiskOptions()
+	options.nodeCount, options.replacementDelay = 4, 5*time.Second
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		for _, machine := range s.nodes {
+			machine.getDisk().SetCapacity(smallDiskSize)
+		}
+		count := s.writeFillers(2*smallDiskSize, 0)
+		s.nodes[3].stopProcess()
+		time.Sleep(30 * time.Second)
+		for _, machine := range s.nodes[:3] {
+			require.Greater(s.t, smallDiskSize-machine.getDisk().GetUsedBytes(), int64(count*fillerSize/options.shardCount), "%s has no space to rewrite a shard", machine.host)
+		}
+		for index := range count {
+			s.deleteFiller(index)
+		}
+		s.nodes[3].startProcess()
+		s.waitUntilDisksHaveSpace(time.Minute)
+		s.healAll()
+	})
+}
