@@ -63,6 +63,8 @@ type call struct {
 	state atomic.Uint64
 	// link has the current attempt. It is nil while the call waits.
 	link *link
+	// slowLink is nil, or the replica that the next attempt of a follower read avoids.
+	slowLink *link
 	// certificateName is nil, or that of the connections on which a write with a session is sent.
 	certificateName atomic.Pointer[string]
 
@@ -86,8 +88,9 @@ type call struct {
 	// retryDurationMs is 0 unless the router supplies the retry deadline.
 	retryDurationMs uint32
 
-	slot                    uint16
-	isRead, acceptsFollower bool
+	slot                                  uint16
+	slowShift                             uint8
+	isRead, acceptsFollower, refusesRelay bool
 	// hasSession is false for a forwarded request, whose session is already bound to a name.
 	hasSession bool
 	// isRepeatable is false for a write without identity.
@@ -124,6 +127,7 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 		present := time.Now()
 		c.deadline = max(present.Sub(r.startTime)+min(deadline.Sub(present), math.MaxInt64/2), 1)
 	}
+	c.refusesRelay = r.config.IsForwarder && ctx.Value(relayedKey{}) != nil
 	c.hasSession = !c.isRead && message.Idempotency == nil && !r.config.IsForwarder
 	size := message.SizeVT()
 	capacity := size

@@ -19,3 +19,11 @@ type historyKey struct{}
 func WithHistory(ctx context.Context, history History) context.Context {
 	return context.WithValue(ctx, historyKey{}, history)
 }
+
+type relayedKey struct{}
+
+// MarkRelayed returns the context for a request that another node relays through this one. The
+// router asks no further node to forward it, so it cannot circle among nodes that lack the leader.
+func MarkRelayed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, relayedKey{}, true)
+}

@@ -132,7 +132,9 @@ func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv
 		}
 	default:
 		hinted.skipReconnectBackoff()
-		if !s.router.config.IsForwarder && !s.leader.isUsable() && hinted.getDowntime(now) >= relayDelay+relayLatencyFactor*s.probeLatency {
+		// A node's own replica may hear the leader although its router cannot reach it.
+		isLocal := source.address == s.router.config.Dialer.Caller.RegisteredAddress
+		if !isLocal && !s.leader.isUsable() && hinted.getDowntime(now) >= relayDelay+relayLatencyFactor*s.probeLatency {
 			s.leader, s.relay, s.relayUntil = hinted, source, now+relayDuration
 			s.moveCalls(now, func(current *link) bool { return !current.isUsable() })
 		}

@@ -37,8 +37,7 @@ var errClosed = errors.New("client is closed")
 // Config configures a Router.
 type Config struct {
 	Dialer rpc.Dialer
-	// IsForwarder marks a server's router. It adds no session identity, and never
-	// asks a node to forward, so a request is forwarded at most once.
+	// IsForwarder marks a server's router. It adds no session identity.
 	IsForwarder bool
 	// AllowsForwarding asks nodes to forward every request instead of naming the
 	// leader. It costs a hop, so only the benchmark of forwarding sets it.

@@ -158,10 +158,9 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	if len(c.encoded) >= minLargeSize {
 		next.largeSize = int32(len(c.encoded))
 	}
-	// A follower read alternates with the leader, which can always serve it.
-	if c.acceptsFollower && (c.failureCount%2 == 0 || !s.leader.isUsable()) {
-		table := s.router.table.Load()
-		c.link = table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), func(*link) bool { return true })
+	hasRelay := s.relay.isUsable() && now < s.relayUntil && !c.refusesRelay
+	if c.acceptsFollower {
+		c.link = s.selectReplica(c, hasRelay, now)
 	}
 	if !s.leader.isUsable() {
 		s.leader.requestConnection()
@@ -174,7 +173,7 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	case c.link != nil:
 	case s.leader.isUsable():
 		c.link = s.leader
-	case s.relay.isUsable() && now < s.relayUntil:
+	case hasRelay:
 		c.link, next.allowsForwarding = s.relay, true
 	default:
 		s.probeReplicas(now, true)
@@ -190,6 +189,21 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	c.dispatchedAt = now
 	c.link.startLink()
 	return c.link, next
+}
+
+// selectReplica returns the replica for the next attempt of a follower read, or nil for the way to the leader.
+// Attempts alternate between the two, because only the leader can serve every read, and a stale one needs no leader.
+func (s *shard) selectReplica(c *call, hasRelay bool, now time.Duration) *link {
+	slowLink := c.slowLink
+	if c.slowLink = nil; c.failureCount%2 == 1 {
+		if !s.leader.isUsable() && !hasRelay {
+			s.probeReplicas(now, true)
+		} else if slowLink == nil || slowLink != s.leader {
+			return nil
+		}
+	}
+	table := s.router.table.Load()
+	return table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), func(l *link) bool { return l != slowLink })
 }
 
 // handleResponses processes the end of attempts, and overwrites their responses. A nil one means that the stream failed.
@@ -218,7 +232,14 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 		}
 	}
 	switch {
-	case !a.isCurrent() || s.router.isClosed.Load():
+	case s.router.isClosed.Load():
+	case !a.isCurrent():
+		// Every attempt of a read lies within its call, so the first result counts.
+		if c.isRead && !c.isFinished && response.GetOutcome() == request.Applied {
+			c.withdrawAttempt()
+			s.finishCall(c, response)
+			return response
+		}
 	case c.isProbe:
 		s.handleProbeResponse(c, source, response, now)
 	default:
@@ -228,7 +249,7 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 		} else {
 			c.withdrawAttempt()
 		}
-		if !s.retryCall(c, source, response, now) {
+		if !s.retryCall(a, source, response, now) {
 			s.finishCall(c, response)
 			return response
 		}
@@ -237,8 +258,8 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 }
 
 // retryCall schedules another attempt, unless response is the call's result.
-func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, now time.Duration) bool {
-	r := s.router
+func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, now time.Duration) bool {
+	c, r := a.call, s.router
 	if !request.IsTransient(response) {
 		// Either can mean that the session's expiry or the retry deadline was based on a wrong cluster time.
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
@@ -275,7 +296,7 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 	default:
 		// A failed read concerns only this call's keys.
 		if response.Error.Reason != request.ReasonReadFailed {
-			s.handleRefusal(c, source, response.Error.LeaderNodeId)
+			s.handleRefusal(a, source, response.Error.LeaderNodeId)
 		}
 		if c.failureCount >= immediateRetryCount {
 			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
@@ -291,8 +312,8 @@ func (s *shard) retryCall(c *call, source *link, response *onelogv1.Response, no
 // handleRefusal updates the shard's leader after source could not serve a call.
 // A hint is followed unverified only for a call's first failures, so that two
 // nodes that name each other cause probes instead of a loop.
-func (s *shard) handleRefusal(c *call, source *link, hint uint32) {
-	if s.relay == source {
+func (s *shard) handleRefusal(a attempt, source *link, hint uint32) {
+	if s.relay == source && a.allowsForwarding {
 		s.relay = nil
 	}
 	// A node that forwards every request stays the target, whichever node leads.
@@ -300,7 +321,7 @@ func (s *shard) handleRefusal(c *call, source *link, hint uint32) {
 		return
 	}
 	s.leader = nil
-	if hint != 0 && hint != source.nodeID && c.failureCount < immediateRetryCount {
+	if hint != 0 && hint != source.nodeID && a.call.failureCount < immediateRetryCount {
 		s.leader = s.router.findLink(hint)
 	}
 }

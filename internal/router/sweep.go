@@ -19,6 +19,8 @@ const (
 	sweepsPerCycle = 16
 	// slowCallDelay is when a call on a responsive node starts to cause probes.
 	slowCallDelay = 500 * time.Millisecond
+	// A slow follower read then tries another replica, and waits four times as long for each further one.
+	slowShiftStep, maxSlowShift = 2, 6
 )
 
 func (r *Router) activateShard(s *shard, now time.Duration) {
@@ -148,14 +150,18 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 	if waited >= s.router.saturation.getPingDelay() {
 		c.link.checkLiveness(now)
 	}
+	slowDelay := max(s.router.saturation.scaleTimeout(slowCallDelay, now), s.router.saturation.scaleByLatency(slowCallDelay))
 	switch isUsable := c.link.isUsable(); {
-	case isUsable && waited < max(s.router.saturation.scaleTimeout(slowCallDelay, now), s.router.saturation.scaleByLatency(slowCallDelay)):
+	case isUsable && waited < slowDelay:
 		// A node that was silent may send, but not receive: its refusals do not end the
 		// search, even if they or an outdated hint have brought the call back to it.
 		if now-c.startedAt >= pingDelay && s.probeDueAt > c.startedAt {
 			s.probeReplicas(now, true)
 		}
-	case c.acceptsFollower && (!isUsable || c.failureCount == 0):
+	case c.acceptsFollower && (!isUsable || waited >= slowDelay<<c.slowShift):
+		if isUsable {
+			c.slowLink, c.slowShift = c.link, min(c.slowShift+slowShiftStep, maxSlowShift)
+		}
 		c.withdrawAttempt()
 		c.failureCount++
 		s.router.retryCount.Add(1)

@@ -104,6 +104,9 @@ func (e *exchange) startAttempt() {
 	}
 	e.limitForwarded(e.message, e.clientLimit)
 	ctx, cancel := context.WithTimeout(e.batch.ctx, timeout)
+	if e.batch.queue.connection.isFromNode {
+		ctx = router.MarkRelayed(ctx)
+	}
 	e.batch.view.router.Submit(e.addHistory(ctx, e.message, s, e.isUnknown), e.message, func(forwarded *onelogv1.Response) {
 		cancel()
 		e.Reply(detachResponse(forwarded))

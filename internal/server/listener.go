@@ -26,6 +26,8 @@ const (
 type connection struct {
 	*clientSocket
 	memory budget.Connection
+	// isFromNode is set for a stream of forwarded requests.
+	isFromNode bool
 }
 
 type clientSocket struct {
@@ -50,7 +52,7 @@ func (c *connection) selectAccounts(principal *security.Principal, caller rpc.Pr
 	if caller.ID == "" || !principal.MayBeNode() {
 		return c
 	}
-	return &connection{c.clientSocket, c.listener.server.forwardedPools.NewConnection()}
+	return &connection{clientSocket: c.clientSocket, memory: c.listener.server.forwardedPools.NewConnection(), isFromNode: true}
 }
 
 func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
@@ -117,7 +119,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{&clientSocket{Conn: socket, listener: l}, l.server.pools.NewConnection()}
+	c := &connection{clientSocket: &clientSocket{Conn: socket, listener: l}, memory: l.server.pools.NewConnection()}
 	for !l.isClosed.Load() {
 		isAdmitted, idle := l.admitConnection(c)
 		switch l.isFull.Store(!isAdmitted); {

@@ -2,8 +2,8 @@
 // authorization and forwarding.
 //
 // A request goes to the local node first. If that cannot serve it, a router
-// forwards it under the node's own certificate, with its write identity and with
-// further forwarding disabled. Authorization therefore happens at the first node.
+// forwards it under the node's own certificate, with its write identity, to the
+// leader or through one other node. Authorization therefore happens at the first node.
 package server
 
 import (

@@ -44,4 +44,9 @@ var exactlyOnceMutations = []mutation{
 		replacements: []replacement{{"internal/backup/stream.go", "clusterTime = status.ClusterTimeMs", "_ = status"}},
 		tests:        []testName{{"internal/testkit/sim", "TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites"}},
 	},
+	{
+		name:         "relayed_request_is_relayed_again",
+		replacements: []replacement{{"internal/router/shard.go", " && !c.refusesRelay", ""}},
+		tests:        []testName{{"internal/router", "TestForwarding_RelaysNoRequestTwice"}},
+	},
 }
