@@ -50,6 +50,8 @@ type link struct {
 	// unusableSince is 0 while the link is usable. pingedAt is 0 unless a ping
 	// is outstanding.
 	unusableSince, receivedAt, pingedAt atomic.Int64
+	// progressAt is when a part of an incomplete frame last arrived.
+	progressAt atomic.Int64
 	// probedAt and disputedUntil concern the shards that the node is believed to lead.
 	probedAt, disputedUntil atomic.Int64
 	// successor is the latest leader that one of those shards has found while the link was unusable.
@@ -86,6 +88,12 @@ func newLink(router *Router, nodeID uint32, address string) *link {
 // isUsable is false for a nil link.
 func (l *link) isUsable() bool {
 	return l != nil && l.unusableSince.Load() == 0
+}
+
+// isTransferring reports whether a large response is arriving, which another attempt would only compete with.
+func (l *link) isTransferring(now time.Duration) bool {
+	progressAt := time.Duration(l.progressAt.Load())
+	return progressAt != 0 && now-progressAt < pingDelay+pingTimeout
 }
 
 func (l *link) markUnusable(now time.Duration) {

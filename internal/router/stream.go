@@ -46,6 +46,14 @@ func (l *link) runStream() error {
 	var certificateName atomic.Pointer[string]
 	dialer := l.router.config.Dialer
 	dialer.TLS = observeCertificate(dialer.TLS, &certificateName)
+	isFirst := true
+	dialer.OnProgress = func() {
+		// The first batch must name the node before the link is usable.
+		if !isFirst {
+			l.progressAt.Store(int64(l.router.getNow()))
+			l.receiveBatch(new(onelogv1.ResponseBatch), nil, false)
+		}
+	}
 	openStream := dialer.OpenGRPCStream
 	if l.router.table.Load().usesFramedProtocol {
 		openStream = dialer.OpenFramedStream
@@ -59,7 +67,7 @@ func (l *link) runStream() error {
 	// is refused or never served leaves no outcome unknown.
 	_ = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
 	var answered []attempt
-	for isFirst := true; ; isFirst = false {
+	for ; ; isFirst = false {
 		batch, err := stream.Recv()
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)

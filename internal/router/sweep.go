@@ -158,7 +158,7 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 		if now-c.startedAt >= pingDelay && s.probeDueAt > c.startedAt {
 			s.probeReplicas(now, true)
 		}
-	case c.acceptsFollower && (!isUsable || waited >= slowDelay<<c.slowShift):
+	case c.acceptsFollower && (!isUsable || waited >= slowDelay<<c.slowShift && !c.link.isTransferring(now)):
 		if isUsable {
 			c.slowLink, c.slowShift = c.link, min(c.slowShift+slowShiftStep, maxSlowShift)
 		}

@@ -79,6 +79,7 @@ func DecodeFrameHeader(header []byte) (size int, isFinal bool) {
 type framedStream struct {
 	connection net.Conn
 	reader     *bufio.Reader
+	onProgress func()
 }
 
 // OpenFramedStream connects to a node of format version 2 or later. The stream ends with ctx.
@@ -99,7 +100,7 @@ func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID 
 		connection = tls.Client(connection, config)
 	}
 	_, err = connection.Write(Preamble{clusterID, d.Caller}.encodePreamble())
-	return &framedStream{connection: connection, reader: bufio.NewReader(connection)}, err
+	return &framedStream{connection: connection, reader: bufio.NewReader(connection), onProgress: d.OnProgress}, err
 }
 
 func (s *framedStream) SendFrame(frame []byte) error {
@@ -125,8 +126,16 @@ func (s *framedStream) Recv() (*onelogv1.ResponseBatch, error) {
 		return nil, fmt.Errorf("frame of %d bytes, the limit is %d", size, MaxMessageSize)
 	}
 	frame := make([]byte, FrameHeaderSize+size)
-	if _, err := io.ReadFull(s.reader, frame); err != nil {
-		return nil, err
+	for remaining := frame; len(remaining) > 0; {
+		count, err := io.ReadAtLeast(s.reader, remaining, 1)
+		if errors.Is(err, io.EOF) {
+			return nil, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return nil, err
+		}
+		if remaining = remaining[count:]; len(remaining) > 0 && s.onProgress != nil {
+			s.onProgress()
+		}
 	}
 	switch message := frame[FrameHeaderSize:]; {
 	case isFinal && size == 0:

@@ -44,6 +44,8 @@ type Dialer struct {
 	TLS *tls.Config
 	// Caller is the node process that dials, and empty for any other caller.
 	Caller Process
+	// OnProgress, if set, runs within Recv of a framed stream whenever a part of a frame has arrived.
+	OnProgress func()
 }
 
 // Dial returns a new connection to address, which connects on first use and

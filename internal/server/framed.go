@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -30,6 +31,8 @@ type framedConnection struct {
 	// inputBytes is the charge of message. While it is positive, inputTimer runs unless the node causes the wait.
 	inputBytes int64
 	inputTimer *budget.StallTimer
+	// progressAt is the server's uptime at the start of message, or at the last report of its progress.
+	progressAt time.Duration
 	batch      onelogv1.RequestBatch
 	// grant is not nil from a wait for memory until the step that needed it is repeated.
 	grant *memoryGrant
@@ -102,6 +105,9 @@ func (f *framedConnection) HandleInput(input []byte) (consumedSize int, err erro
 		if previousSize/budget.TransferUnit != len(f.message)/budget.TransferUnit {
 			f.inputTimer.Restart()
 		}
+		if size > 0 {
+			f.reportProgress()
+		}
 		break
 	}
 	if f.hasEndedInput {
@@ -161,8 +167,16 @@ func (f *framedConnection) beginMessage(size int, isFinal bool) bool {
 		f.connection.beginRequest()
 		f.inputTimer.Restart()
 	}
-	f.message = make([]byte, 0, size)
+	f.message, f.progressAt = make([]byte, 0, size), f.server.getUptime()
 	return true
+}
+
+// reportProgress shows the client that its incomplete message is arriving, because its pings wait behind that.
+func (f *framedConnection) reportProgress() {
+	if now := f.server.getUptime(); now-f.progressAt >= pongInterval {
+		f.progressAt = now
+		f.queue.requestPong()
+	}
 }
 
 func (f *framedConnection) finishMessage() {
