@@ -88,7 +88,10 @@ func (s *store) retryTopologyQuery(nodeID uint32) {
 		return
 	}
 	defer retrying.Delete(nodeID)
-	for clock.Sleep(s.ctx, transport.ResponseTimeout) == nil && s.adoptNewerTopology(nodeID) != nil {
+	for clock.Sleep(s.ctx, transport.ResponseTimeout) == nil {
+		if s.adoptNewerTopology(nodeID) == nil {
+			return
+		}
 	}
 }
 

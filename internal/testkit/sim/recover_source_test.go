@@ -69,7 +69,7 @@ func TestRecover_LeavesOnlyTheShardWhoseMostRecentLogIsDamaged(t *testing.T) {
 					damaged.flipBitInValue(isTableFile, records[storedKeyCount/2].value)
 					lost = append([]*simNode{s.nodes[1]}, lost...)
 				} else {
-					damaged.flipBitInStates(testedShard)
+					damaged.flipBitInStates(s.listDataShards()[0])
 				}
 				s.loseMajority(lost...)
 				damaged.setInterceptor(func(operation simdisk.Operation) error {
