@@ -253,12 +253,15 @@ type Progress struct {
 	ReplicaCount int
 	// DownNodeIDs are nodes that are down and hold up some of these shards.
 	DownNodeIDs []uint32
+	// stepCount rises with each membership change and each received byte of a snapshot.
+	stepCount uint64
 }
 
 // WaitForMoves waits until the cluster matches its plan. A copy may take hours, so
-// only the time for which unreachable nodes block the moves counts as time without progress.
+// only the time in which no membership changes and no snapshot advances counts as time without progress.
 func (c *Client) WaitForMoves(ctx context.Context, onProgress func(Progress)) error {
 	var previous Progress
+	var hasAdvanced bool
 	return Retry(ctx, func() error {
 		for {
 			progress, err := c.getProgress(ctx)
@@ -268,17 +271,22 @@ func (c *Client) WaitForMoves(ctx context.Context, onProgress func(Progress)) er
 			if onProgress(progress); progress.ShardCount == 0 {
 				return nil
 			}
-			hasAdvanced := len(previous.DownNodeIDs) == 0 || progress.ShardCount < previous.ShardCount || progress.ReplicaCount < previous.ReplicaCount
+			hadAdvanced := hasAdvanced
+			hasAdvanced = progress.stepCount > previous.stepCount || progress.ShardCount < previous.ShardCount
 			previous = progress
 			if err := clock.Sleep(ctx, movePollInterval); err != nil {
 				return err
 			}
-			if len(progress.DownNodeIDs) > 0 {
-				if err = fmt.Errorf("the moves wait for unreachable nodes %v", progress.DownNodeIDs); hasAdvanced {
-					return MarkProgress(err)
-				}
-				return err
+			if hasAdvanced {
+				continue
 			}
+			if err = errors.New("no replica advances; check the peer addresses and the disks of the nodes that receive replicas"); len(progress.DownNodeIDs) > 0 {
+				err = fmt.Errorf("the moves wait for unreachable nodes %v", progress.DownNodeIDs)
+			}
+			if hadAdvanced {
+				return MarkProgress(err)
+			}
+			return err
 		}
 	})
 }
@@ -293,11 +301,15 @@ func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 	}
 	survey := pollTopology(ctx, plan.Topology, c.GetStatus)
 	var progress Progress
+	for _, nodeStatus := range survey.Statuses {
+		progress.stepCount += nodeStatus.Counters["snapshot_received_bytes"]
+	}
 	for id, desired := range plan.Topology.Shards {
 		membership, target := survey.Shards[id].Membership, plan.Targets[uint32(id)]
 		if target != nil {
 			desired = target
 		}
+		progress.stepCount += membership.GetVersion()
 		missingCount := 0
 		var downNodeIDs []uint32
 		for _, nodeID := range desired.NodeIds {

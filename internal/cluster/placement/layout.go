@@ -172,6 +172,9 @@ func (l *layout) repairShard(shard, size, zoneLimit int) {
 		}
 	}
 	keep(nodev1.NodeDescriptor_STATE_DRAINING, min(size, l.replicaCount))
+	if slices.ContainsFunc(previous, func(node int) bool { return l.nodes[node].State == nodev1.NodeDescriptor_STATE_DRAINING }) {
+		size = min(size, l.replicaCount)
+	}
 	keep(nodev1.NodeDescriptor_STATE_DEAD, size)
 	if len(members) > 0 && !isSameSet(members, previous) {
 		l.setMembers(shard, members)

@@ -21,14 +21,17 @@ const (
 )
 
 type modelNode struct {
-	descriptor      *nodev1.NodeDescriptor
-	state           nodev1.NodeStatus_State
-	clusterID       uint64
-	isDown          bool
-	isCatchingUp    bool
-	topologyVersion uint64
-	replicas        map[uint32]*modelReplica
-	load            *nodev1.Load
+	descriptor *nodev1.NodeDescriptor
+	state      nodev1.NodeStatus_State
+	clusterID  uint64
+	isDown     bool
+	// maxFormatVersion is 0 unless the release is newer than the cluster's format version.
+	maxFormatVersion uint32
+	refusesSnapshots bool
+	isCatchingUp     bool
+	topologyVersion  uint64
+	replicas         map[uint32]*modelReplica
+	load             *nodev1.Load
 	// unmounted is the node with the directory that exchangeDirectory has replaced.
 	unmounted *modelNode
 }
@@ -44,6 +47,8 @@ type modelShard struct {
 	membership *nodev1.Membership
 	term       uint64
 	leaderID   uint32
+	// copiedReplicaIDs have received a snapshot.
+	copiedReplicaIDs []uint64
 }
 
 // model is a cluster that follows the contract of the Node service, and fails
@@ -186,8 +191,9 @@ func (m *model) advanceShard(id uint32) {
 		m.electIfLeaderless(id, member)
 	}
 	for _, member := range shard.membership.Members {
-		if member.Learner && m.isRunning(member) && m.nodes[member.NodeId].replicas[id] == nil && !m.holdsSnapshots {
+		if member.Learner && m.isRunning(member) && m.nodes[member.NodeId].replicas[id] == nil && !m.holdsSnapshots && !m.nodes[member.NodeId].refusesSnapshots {
 			m.nodes[member.NodeId].replicas[id] = &modelReplica{id: member.ReplicaId}
+			shard.copiedReplicaIDs = append(shard.copiedReplicaIDs, member.ReplicaId)
 		}
 		if replica := m.findLiveReplica(id, member); replica != nil {
 			replica.term, replica.membership, replica.isLeader = shard.term, shard.membership, member.NodeId == shard.leaderID
@@ -210,6 +216,7 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 	}
 	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
 	status.MaxFormatVersion, status.Load = m.plan.Topology.FormatVersion, node.load
+	status.MaxFormatVersion = max(status.MaxFormatVersion, node.maxFormatVersion)
 	status.Ready = node.state == nodev1.NodeStatus_STATE_ACTIVE && !node.isCatchingUp
 	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
 		for _, id := range slices.Sorted(maps.Keys(node.replicas)) {
@@ -314,7 +321,7 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 	default:
 		replicaCount := len(m.plan.Topology.Shards[id].NodeIds)
 		switch {
-		case member.Learner || next.CanDropVoter(replicaCount) || m.plan.Topology.FormatVersion < placeholderFormatVersion:
+		case member.Learner || next.CanDropVoter(replicaCount) || max(m.plan.Topology.FormatVersion, node.maxFormatVersion) < placeholderFormatVersion:
 			next.Members = slices.DeleteFunc(next.Members, func(other *nodev1.Member) bool { return other.ReplicaId == member.ReplicaId })
 		case member.IsPlaceholder():
 			return false
@@ -346,6 +353,13 @@ func (m *model) checkRemoval(action Action, removed *nodev1.Member, next *nodev1
 	wasReplaced := plannedStoreID != removed.StoreId && m.locations[plannedStoreID] == volumeLocation
 	if removed.Learner || node == nil || wasReplaced || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
 		return
+	}
+	// The voter of a dead or draining node may leave for a learner that has its data.
+	hasData := func(member *nodev1.Member) bool {
+		return member.Learner && slices.Contains(m.shards[id].copiedReplicaIDs, member.ReplicaId)
+	}
+	if FindNode(action.Topology, removed.NodeId).GetState() != nodev1.NodeDescriptor_STATE_ACTIVE && slices.ContainsFunc(next.Members, hasData) {
+		replicaCount--
 	}
 	require.GreaterOrEqual(m.t, countVoters(next), replicaCount, "voters of shard %d", id)
 }

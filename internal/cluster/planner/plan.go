@@ -32,17 +32,20 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	hasChanged = hasChanged || formatVersion > format.GetVersion(p.plan.Topology) || reservedVersion > format.GetReservedVersion(p.plan.Topology)
 	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
 	var finished []uint32
+	exchanged := make(map[uint32]*nodev1.Placement)
 	if !now.Before(p.nextPublishTime) {
 		for id, target := range p.plan.Targets {
 			if p.hasVoters(&p.shards[id], target.NodeIds) && p.hasServingMajority(target.NodeIds) {
 				finished = append(finished, id)
+			} else if next := p.proposeExchange(id); next != nil {
+				exchanged[id] = next
 			}
 		}
 	}
 	rearranged, saturationRates := p.proposeArrangements(now)
 	var balanced []*nodev1.Placement
 	var swaps map[uint32]*nodev1.Placement
-	if !hasChanged && len(finished) == 0 && len(rearranged) == 0 {
+	if !hasChanged && len(finished)+len(exchanged)+len(rearranged) == 0 {
 		if balanced, swaps = p.proposeBalance(now), p.proposeSwaps(now); balanced == nil && len(swaps) == 0 {
 			return nil
 		}
@@ -60,6 +63,9 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	}
 	if len(swaps) > 0 {
 		plan.Targets = swaps
+	}
+	for id, next := range exchanged {
+		plan.Topology.Shards[id] = next
 	}
 	for _, id := range finished {
 		plan.Targets[id].IsConcentrated = p.isDestinationConcentrated(id)

@@ -9,7 +9,7 @@
 // Every action stays safe if it is delayed or comes from a deposed controller.
 // A membership change names the version that it was planned for, a voter whose
 // store is intact and has stayed on its node is removed only from a membership whose
-// other voters make up a whole placement, no removal takes the quorum below a majority
+// other voters make up a whole placement, counting a learner that has caught up if the voter is down, no removal takes the quorum below a majority
 // of the placement, and a replica is erased only with proof of its removal.
 package planner
 

@@ -120,13 +120,32 @@ func (p *Planner) keepsQuorum(id uint32, removed *nodev1.Member) bool {
 	return !removed.IsPlaceholder() && format.GetSupportedVersion(p.nodes[shard.leaderID].status) >= placeholderFormatVersion
 }
 
+// findPlaceholderLeader returns a voter's node that can remove a gone voter, if the leader's release
+// cannot, or else 0. The removal follows before the preferred leader takes over again.
+func (p *Planner) findPlaceholderLeader(shard *shardState) uint32 {
+	members := shard.membership.GetMembers()
+	hasPlaceholders := func(nodeID uint32) bool {
+		return format.GetSupportedVersion(p.nodes[nodeID].status) >= placeholderFormatVersion
+	}
+	if hasPlaceholders(shard.leaderID) || slices.ContainsFunc(members, (*nodev1.Member).GetLearner) ||
+		!slices.ContainsFunc(members, func(member *nodev1.Member) bool { return !member.IsPlaceholder() && p.isGone(shard, member) }) {
+		return 0
+	}
+	for offset := range members {
+		if voter := members[(offset+shard.failureCount)%len(members)]; !p.isGone(shard, voter) && p.nodes[voter.NodeId].isActive() && hasPlaceholders(voter.NodeId) {
+			return voter.NodeId
+		}
+	}
+	return 0
+}
+
 // getDesiredNodes returns a shard's target, or else its published placement.
 func (p *Planner) getDesiredNodes(id uint32) []uint32 {
 	return cmp.Or(p.plan.Targets[id], p.plan.Topology.Shards[id]).NodeIds
 }
 
 // planShard returns the next step of one shard: erase removed replicas, remove
-// gone members, promote, add, and only then remove healthy voters.
+// gone members and surplus voters, repair the published placement, and only then continue a move.
 //
 // A placeholder is removed after the promotion that frees it and before the next
 // one, so a repair neither lowers nor raises the quorum (journal/repair-quorum.md).
@@ -149,42 +168,44 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		isLeaderOutdated := leader.topologyVersion < p.plan.Topology.Version
 		return Action{Kind: kind, Recipient: leader.descriptor, NodeID: nodeID}, kind != RemoveMember || !isLeaderOutdated
 	}
-	published, desired := p.plan.Topology.Shards[id].NodeIds, p.getDesiredNodes(id)
-	members := shard.membership.GetMembers()
+	desired, members := p.getDesiredNodes(id), shard.membership.GetMembers()
+	// A move may never end, so a published node that it leaves is repaired too.
+	repaired := slices.DeleteFunc(slices.Clone(p.plan.Topology.Shards[id].NodeIds), func(nodeID uint32) bool {
+		return !slices.Contains(desired, nodeID) && p.nodes[nodeID].descriptor.State != nodev1.NodeDescriptor_STATE_ACTIVE
+	})
 	for _, member := range members {
-		if (p.isGone(shard, member) || member.Learner && !slices.Contains(desired, member.NodeId)) && p.keepsQuorum(id, member) {
+		isNeeded := slices.Contains(desired, member.NodeId) || slices.Contains(repaired, member.NodeId)
+		if (p.isGone(shard, member) || member.Learner && !isNeeded) && p.keepsQuorum(id, member) {
 			return ask(RemoveMember, member.NodeId)
 		}
 	}
-	for _, member := range members {
-		if member.Learner && p.nodes[member.NodeId].isActive() && !p.awaitsRevocation(id) {
-			return ask(Promote, member.NodeId)
-		}
+	if successorID := p.findPlaceholderLeader(shard); successorID != 0 {
+		return ask(TransferLeadership, successorID)
 	}
-	for _, nodeID := range desired {
-		node := p.nodes[nodeID]
-		if FindMember(shard.membership, nodeID) == nil && node.isActive() && learnerCounts[nodeID] < MaxLearnersPerNode {
-			return ask(AddLearner, nodeID)
-		}
+	if surplusID := p.findSurplusVoter(id); surplusID == shard.leaderID {
+		remaining := p.getRemainingNodes(id)
+		return ask(TransferLeadership, remaining[shard.failureCount%len(remaining)])
+	} else if surplusID != 0 {
+		return ask(RemoveMember, surplusID)
 	}
-	if !p.hasVoters(shard, desired) {
+	if p.proposeExchange(id) != nil {
 		return Action{}, false
 	}
-	// Clients route to the published nodes, so those stay until the target
-	// replaces them. A running voter stays while a desired one is down.
-	isAvailable := !slices.ContainsFunc(desired, func(nodeID uint32) bool { return !p.nodes[nodeID].isActive() })
-	leaderIsSurplus := false
-	for _, member := range members {
-		if slices.Contains(desired, member.NodeId) || slices.Contains(published, member.NodeId) || !isAvailable && p.nodes[member.NodeId].isServing() {
-			continue
+	for _, nodeIDs := range [][]uint32{repaired, desired} {
+		learners := slices.DeleteFunc(slices.Clone(members), func(member *nodev1.Member) bool {
+			return !member.Learner || !slices.Contains(nodeIDs, member.NodeId) || !p.nodes[member.NodeId].isActive()
+		})
+		if len(learners) > 0 && !p.awaitsRevocation(id) {
+			learner := learners[shard.failureCount%len(learners)]
+			if replaced := p.findReplacedVoter(id); replaced != nil {
+				removal, isReady := ask(RemoveMember, replaced.NodeId)
+				return removal, isReady && shard.report.FindReplica(learner).GetCaughtUp()
+			}
+			return ask(Promote, learner.NodeId)
 		}
-		if member.NodeId != shard.leaderID {
-			return ask(RemoveMember, member.NodeId)
+		if nodeID := p.selectLearnerNode(shard, nodeIDs, learnerCounts); nodeID != 0 {
+			return ask(AddLearner, nodeID)
 		}
-		leaderIsSurplus = true
-	}
-	if leaderIsSurplus {
-		return ask(TransferLeadership, desired[shard.failureCount%len(desired)])
 	}
 	return Action{}, false
 }

@@ -1,0 +1,97 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// checkEachChange requires check of every data shard after each change, until the cluster matches its plan.
+func (m *model) checkEachChange(planner *Planner, check func(membership *nodev1.Membership)) {
+	for round := 0; m.findDifference() != ""; round++ {
+		require.Less(m.t, round, 200, m.findDifference())
+		m.runRound(planner, 1)
+		for _, shard := range m.shards[1:] {
+			check(shard.membership)
+		}
+	}
+}
+
+func TestPlanner_KeepsTheQuorumWhileItReplacesDeadNodes(t *testing.T) {
+	m := newModel(t, 7, 10, 5)
+	planner := m.startPlanner()
+	m.nodes[1].isDown, m.nodes[2].isDown = true, true
+	m.checkEachChange(planner, func(membership *nodev1.Membership) {
+		require.Equal(t, 2, countVoters(membership)/2, "%v", membership)
+	})
+}
+
+func TestPlanner_MovesACopysetWithoutDependingOnOneZone(t *testing.T) {
+	m := newModel(t, 5, 10, 5)
+	m.editNodes(func(topology *nodev1.Topology) {
+		for range 5 {
+			m.appendNode(topology)
+		}
+		for index, descriptor := range topology.Nodes {
+			descriptor.Zone = string("aabbc"[index%5])
+			m.nodes[descriptor.Id].descriptor = descriptor.CloneVT()
+		}
+	})
+	m.checkEachChange(New(m.plan, modelReplacementDelay), func(membership *nodev1.Membership) {
+		for _, zone := range []string{"a", "b", "c"} {
+			require.True(t, HasMajority(membership, func(voter *nodev1.Member) bool { return m.nodes[voter.NodeId].descriptor.Zone != zone }), "%v depends on zone %s", membership, zone)
+		}
+	})
+	require.Equal(t, 25, m.actionCounts[AddLearner])
+}
+
+func TestPlanner_RepairsAWipedNodeWhileAMoveIsStuck(t *testing.T) {
+	m := newModel(t, 5, 6, 5)
+	planner := m.startPlanner()
+	m.editNodes(m.appendNode)
+	m.nodes[6].refusesSnapshots = true
+	m.runRounds(planner, 5)
+	m.wipeNode(1)
+	m.runRounds(planner, 10)
+	for id, shard := range m.shards {
+		member := FindMember(shard.membership, 1)
+		require.True(t, m.findLiveReplica(uint32(id), member) != nil && !member.Learner, "shard %d has %v", id, shard.membership)
+	}
+}
+
+func TestPlanner_RemovesTheSurplusVotersThatAreDownFirst(t *testing.T) {
+	m := newModel(t, 5, 8, 5)
+	planner := m.startPlanner()
+	m.editNodes(func(topology *nodev1.Topology) {
+		topology.ReplicaCount = 2
+		// These come last in each membership.
+		for _, nodeID := range topology.Shards[1].NodeIds[3:] {
+			m.nodes[nodeID].isDown, FindNode(topology, nodeID).State = true, nodev1.NodeDescriptor_STATE_DRAINING
+		}
+	})
+	m.runUntilConverged(planner, 10)
+}
+
+func TestPlanner_DrainsAMetadataNodeWhileAnotherIsDead(t *testing.T) {
+	m := newModel(t, 5, 4, 3)
+	planner := m.startPlanner()
+	m.nodes[5].isDown = true
+	m.runRounds(planner, int(modelReplacementDelay/time.Second)+10)
+	m.editNodes(func(topology *nodev1.Topology) { FindNode(topology, 4).State = nodev1.NodeDescriptor_STATE_DRAINING })
+	m.runUntilConverged(planner, 10)
+	require.False(t, slices.Contains(m.plan.Topology.Shards[0].NodeIds, 4))
+}
+
+// With four replicas, even the first removal needs a placeholder.
+func TestPlanner_RebuildsAVoterUnderALeaderWithoutPlaceholders(t *testing.T) {
+	m := newModel(t, 4, 1, 4)
+	m.plan.Topology.FormatVersion = 1
+	planner, nodeIDs := m.startPlanner(), m.plan.Topology.Shards[1].NodeIds
+	m.nodes[nodeIDs[1]].maxFormatVersion = placeholderFormatVersion
+	m.wipeNode(nodeIDs[2])
+	m.runUntilConverged(planner, 10)
+}

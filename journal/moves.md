@@ -1,0 +1,29 @@
+# Moves that raise the quorum, depend on one zone, or never end
+
+An independent check by a model found six faults of the controller on real processes. None lost a write.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After two dead nodes, the loss of the first replacement stopped three intact replicas | Old voters stayed until all new ones voted, so six voters needed four | A voter that is down, on a dead or draining node, is removed when its replacement has caught up and before that is promoted |
+| During `node add` with three zones, the loss of one zone stopped shards | The same, in any order of zones | A move exchanges one voter at a time. It adds to the zone with the fewest voters, and removes from the one with the most |
+| A new node with an unreachable peer address kept a wiped node from being rebuilt, and `node add` never ended | Its promotion came before every other step, and the command counted only nodes that were down | The published placement is repaired first. The command counts the time without a membership change or a byte of a snapshot |
+| After `set-replicas 2` with two nodes down, `node remove` never ended | The leader refused to remove the first surplus voter, which was running | Surplus voters that are down go first |
+| `node remove` waited for a dead node | The metadata group kept dead nodes up to five members | During a drain it keeps them only up to the replica count |
+| With four replicas and a leader of release 1.0.0, a wiped node was not rebuilt | That leader leaves no placeholder | The leadership moves to an upgraded voter |
+
+Clients route by the published placement, so an old voter must stay until that has changed. Each exchange therefore publishes an intermediate placement.
+Publishing the target while its nodes are learners was not built, because readiness, follower reads and the status all take a published node for a voter.
+
+## What remains
+
+Between a promotion and the removal, about one round of the controller, a shard has an extra voter. If both are in one zone and that zone then has half of the voters, its loss
+stops the shard until it returns. That applies to three replicas in three zones, and to the move of a single replica within a zone that has two of five. Removing first has the same effect on
+another zone, so only joint consensus would avoid it. The state lasted for a whole copy before.
+
+## Cost
+
+A move takes one more round of the controller, and one more topology version, per replica instead of per shard. The moves of other shards overlap with that.
+
+## Tests
+
+`internal/cluster/planner/move_test.go` has a case for each row. The model's check of removals now counts a learner with data in place of the voter of a dead or draining node.
