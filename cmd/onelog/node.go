@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 func init() { rootCommand.AddCommand(newNodeCommand()) }
@@ -63,6 +65,9 @@ interrupting a command only stops its progress output, and repeating it resumes 
 			if err != nil {
 				return err
 			}
+			if err := announceAddress(command.Context(), flags, ids[0], arguments[1]); err != nil {
+				return err
+			}
 			return changeFleet(command, flags, false, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 				return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: ids[0], ClientAddress: arguments[1]})
 			}, nil)
@@ -88,6 +93,20 @@ volumes are mounted: the node's previous store is outdated from then on.`,
 		},
 	})
 	return command
+}
+
+func announceAddress(ctx context.Context, flags *clientFlags, nodeID uint32, address string) error {
+	dialer, err := flags.getDialer()
+	if err != nil {
+		return err
+	}
+	config, err := flags.getClientConfig()
+	if err != nil {
+		return err
+	}
+	return cluster.AnnounceAddress(ctx, dialer.Dial, config.Endpoints, nodeID, address, func(status *nodev1.NodeStatus) bool {
+		return status.ClusterName == cmp.Or(config.ClusterName, status.ClusterName) && status.ClusterId == cmp.Or(config.ClusterID, status.ClusterId)
+	})
 }
 
 func replaceNode(command *cobra.Command, flags *clientFlags, arguments []string) error {

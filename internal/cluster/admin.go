@@ -277,10 +277,15 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 		if descriptor == nil {
 			return fmt.Errorf("node %d is not in the cluster", request.NodeId)
 		}
-		if err := checkAddresses(plan.Topology, descriptor.Id, nodeStatus); err != nil {
+		// A process with this node's ID proves that no other node runs at its addresses. An empty one may be that other node.
+		checkNode := checkAddresses
+		if nodeStatus.Node.Id != 0 {
+			checkNode = planner.CheckIdentity
+		}
+		if err := checkNode(plan.Topology, descriptor.Id, nodeStatus); err != nil {
 			return err
 		}
-		descriptor.ClientAddress, descriptor.PeerAddress, descriptor.HttpAddress = nodeStatus.Node.ClientAddress, nodeStatus.Node.PeerAddress, nodeStatus.Node.HttpAddress
+		plan.Topology.SetAddresses(descriptor, nodeStatus.Node)
 		descriptor.IsAddressReused = false
 		if request.AcceptsLocation && planner.NeedsRebuild(nodeStatus) {
 			descriptor.Location = nodeStatus.Node.Location

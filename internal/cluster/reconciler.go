@@ -177,7 +177,10 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	if err := r.planner.CheckPlanIsCurrent(); err != nil {
 		return err
 	}
-	proposed := r.planner.ProposePlan(time.Now())
+	proposed := proposeAnnouncedAddresses(stored.plan, r.config.Node.LoadTopology())
+	if proposed == nil {
+		proposed = r.planner.ProposePlan(time.Now())
+	}
 	if proposed == nil {
 		return nil
 	}

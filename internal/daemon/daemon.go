@@ -126,8 +126,8 @@ func (c *Config) fillAdvertisedAddress(advertised *string, listenAddress string)
 		return fmt.Errorf("advertised host %q must not have a port", host)
 	}
 	if c.Credentials != nil {
-		if err := c.Credentials.GetCertificate().VerifyHostname(host); err != nil {
-			return fmt.Errorf("node certificate does not cover the advertised host: %w", err)
+		if err := c.Credentials.RequireHost(host); err != nil {
+			return err
 		}
 	}
 	*advertised = net.JoinHostPort(host, port)

@@ -120,6 +120,8 @@ func requireNode(state tls.ConnectionState) error {
 type NodeCredentials struct {
 	files   Files
 	current atomic.Pointer[identity]
+	// hosts must be covered by each certificate.
+	hosts []string
 	// getClusterTime is nil until SetClusterClock.
 	getClusterTime atomic.Pointer[func() time.Time]
 }
@@ -142,8 +144,26 @@ func (c *NodeCredentials) reloadFiles() (hasChanged bool, err error) {
 	if _, err := loaded.verifyUsage(x509.ExtKeyUsageServerAuth, c.getTime()); err != nil || !parsePrincipal(loaded.certificate.Leaf).IsNode {
 		return false, fmt.Errorf("%s is not a node certificate; create one with \"onelog cert node\"", c.files.Certificate)
 	}
+	if err := c.checkHosts(loaded); err != nil {
+		return false, err
+	}
 	c.current.Store(loaded)
 	return true, nil
+}
+
+// RequireHost returns an error unless the certificate covers host, and makes reloads check that too. It must precede WatchFiles.
+func (c *NodeCredentials) RequireHost(host string) error {
+	c.hosts = append(c.hosts, host)
+	return c.checkHosts(c.current.Load())
+}
+
+func (c *NodeCredentials) checkHosts(loaded *identity) error {
+	for _, host := range c.hosts {
+		if err := loaded.certificate.Leaf.VerifyHostname(host); err != nil {
+			return fmt.Errorf("node certificate does not cover the advertised host: %w", err)
+		}
+	}
+	return nil
 }
 
 // WatchFiles reloads changed files until ctx ends. Files that are invalid, as

@@ -1,0 +1,75 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// startAtAddresses starts a stopped node at other client, HTTP and peer addresses, and waits until its store is open.
+func startAtAddresses(t *testing.T, c *clustertest.Cluster, node devcluster.Node, addresses [3]string) {
+	arguments := slices.Concat(node.Command, []string{"--client-address", addresses[0], "--http-address", addresses[1], "--peer-address", addresses[2]})
+	moved := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	require.NoError(t, moved.Start())
+	t.Cleanup(func() { _ = moved.Wait() })
+	connections := cluster.NewConnections(c.GetDialer().Dial)
+	defer connections.Close()
+	devtest.WaitUntil(t, "the store is open", func() bool {
+		status, _ := connections.GetStatus(t.Context(), addresses[0], true)
+		return status.GetState() == nodev1.NodeStatus_STATE_ACTIVE
+	})
+}
+
+func TestSetAddress_ReadmitsAllNodesAtNewAddresses(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, devcluster.Options{NodeCount: nodeCount, ShardCount: 2})
+			c.RequireSuccess("put", "key", "value")
+			for _, node := range c.GetNodes() {
+				require.NoError(t, c.Kill(node.ID))
+			}
+			for index, node := range c.GetNodes() {
+				addresses := devtest.ReserveAddresses(t)
+				startAtAddresses(t, c, node, addresses)
+				c.Endpoints[index] = addresses[0]
+			}
+			for index, address := range c.Endpoints {
+				// At a new address a replica compares its log with both others, so the last change commits the earlier ones.
+				if arguments := []string{"node", "set-address", fmt.Sprint(index + 1), address}; index < nodeCount-1 {
+					c.RequireTimeout("", arguments...)
+				} else {
+					c.RequireSuccess(arguments...)
+				}
+			}
+			for index, node := range c.WaitHealthy().Nodes {
+				require.Equal(t, c.Endpoints[index], node.ClientAddress)
+			}
+			require.Contains(t, c.RequireSuccess("get", "key"), "value")
+		})
+	}
+}
+
+func TestSetAddress_ReadmitsNodesThatExchangedAddresses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{ShardCount: 2})
+	nodes := c.GetNodes()[3:]
+	for _, node := range nodes {
+		require.NoError(t, c.Kill(node.ID))
+	}
+	for index, node := range nodes {
+		other := nodes[1-index]
+		startAtAddresses(t, c, node, [3]string{other.ClientAddress, other.HTTPAddress, other.PeerAddress})
+	}
+	c.RequireSuccess("node", "set-address", "4", nodes[1].ClientAddress)
+	require.Equal(t, nodes[0].ClientAddress, c.WaitHealthy().Nodes[4].ClientAddress)
+}
