@@ -82,8 +82,12 @@ func (e *exchange) Reply(response *onelogv1.Response) {
 // awaitMemory repeats the attempt once it can hold results of size.
 func (e *exchange) awaitMemory(size int) {
 	e.releaseResults()
-	e.account.AcquireAsync(e.batch.ctx, request.GetResultCharge(size), func(err error) {
-		if err != nil {
+	ctx, cancel := e.batch.ctx, func() {}
+	if e.message.TimeoutMs != 0 {
+		ctx, cancel = context.WithTimeout(ctx, e.getRemainingTime(e.batch.queue.server.getUptime()))
+	}
+	e.account.AcquireAsync(ctx, request.GetResultCharge(size), func(err error) {
+		if cancel(); err != nil {
 			e.finishExchange(request.NewRefusal(e.message.Id, newMemoryError(err)))
 			return
 		}
@@ -95,6 +99,11 @@ func (e *exchange) awaitMemory(size int) {
 func (e *exchange) startAttempt() {
 	s := e.batch.queue.server
 	now, timeout := s.getUptime(), defaultTimeout
+	if e.message.TimeoutMs != 0 && e.getRemainingTime(now) <= 0 && !e.isForwarded {
+		s.config.Node.CountRefusal(request.ReasonAbandoned)
+		e.finishExchange(request.NewRefusal(e.message.Id, request.NewAbandonedError()))
+		return
+	}
 	if !e.isForwarded {
 		s.config.Node.Submit([]node.Call{e.newCall(now)})
 		return
