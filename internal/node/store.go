@@ -150,6 +150,11 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 }
 
 func (s *store) openFiles() (err error) {
+	// Opening the log changes it.
+	engineOptions := s.config.buildEngineOptions(s.node.directory)
+	if err := engine.RefuseNewerFormat(engineOptions); err != nil {
+		return fmt.Errorf("open tables: %w", err)
+	}
 	logOptions := s.config.buildLogOptions(s.node.directory)
 	logOptions.Congestion, logOptions.OnFailure = &s.congestion, s.fail
 	logOptions.SyncedPosition = s.config.Marker.GetPosition()
@@ -168,7 +173,6 @@ func (s *store) openFiles() (err error) {
 		return fmt.Errorf("open log: %w", err)
 	}
 	s.config.Marker.StartBoot(s.log)
-	engineOptions := s.config.buildEngineOptions(s.node.directory)
 	engineOptions.Congestion, engineOptions.OnFailure, engineOptions.OnCorruption = &s.congestion, s.fail, s.reportDamage
 	engineOptions.OnDamageChange = s.handleDamageChange
 	for shard := range s.shardCount + 1 {

@@ -42,3 +42,13 @@ func TestServer_MarksNewDirectoryAndRefusesNewerVersionWithoutChange(t *testing.
 	c.RequireFailure("unsupported format version", c.GetNodes()[0].Command[1:]...)
 	require.Equal(t, before, readDirectory(t, c.GetDataDirectory(1)))
 }
+
+func TestServer_RefusesNewerTablesWithoutChangingTheLog(t *testing.T) {
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	require.NoError(t, c.Kill(1))
+	require.NoError(t, disk.WriteFile(disk.NewOS(), filepath.Join(c.GetDataDirectory(1), "tables", "FORMAT"), 99, nil))
+
+	before := readDirectory(t, c.GetDataDirectory(1))
+	c.RequireFailure("unsupported format version", c.GetNodes()[0].Command[1:]...)
+	require.Equal(t, before, readDirectory(t, c.GetDataDirectory(1)))
+}

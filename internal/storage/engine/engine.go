@@ -152,6 +152,14 @@ func newEngine(options Options) *Engine {
 	return e
 }
 
+// RefuseNewerFormat changes nothing, and returns only disk.ErrNewerFormat. Open reports every other error.
+func RefuseNewerFormat(options Options) error {
+	if _, err := disk.ReadFile(options.FS, options.FS.PathJoin(options.Directory, formatFileName), formatVersion); errors.Is(err, disk.ErrNewerFormat) {
+		return err
+	}
+	return nil
+}
+
 func (e *Engine) openDatabase() error {
 	fs, directory := e.options.FS, e.options.Directory
 	formatPath := fs.PathJoin(directory, formatFileName)
