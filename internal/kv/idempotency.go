@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
@@ -51,6 +52,14 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	e.addRecord(task, index, scratch)
 	e.coverRecord(expiresAt, graceMs)
 	return response
+}
+
+// FindResult reports whether the idempotency key of task has a record. isResolved is false if Task.FetchRecords must run first.
+func (e *Evaluator) FindResult(task *Task, now uint64, scratch *Scratch) (hasResult, isResolved bool) {
+	if !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
+		return false, false
+	}
+	return slices.ContainsFunc(scratch.records[len(task.Request.Operations):], e.isStored), true
 }
 
 // isStored reports whether an idempotency record exists and has not expired.

@@ -129,12 +129,10 @@ func (s *Shard) startTask(task *Task) {
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority,
 			fmt.Sprintf("shard %d has too few voters for its replica count: replace the lost nodes, or run onelog set-replicas", s.GetShard())))
 	case s.LacksSpace() && s.leader != nil && request.AddsData(task.Request):
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull,
-			fmt.Sprintf("the disks of shard %d are full, so it accepts only reads and deletes until space is free: see onelog status", s.GetShard())))
+		s.refuseUnlessRepeat(task, "the disks of shard %d are full, so it accepts only reads and deletes until space is free: see onelog status")
 	case s.IsOutOfSpace() && s.leader != nil && task.IsWrite() && task.Request.Idempotency != nil:
 		// Its record outlasts the shortage, and the rest of the reserve is for the rewrites.
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull,
-			fmt.Sprintf("the disks of shard %d have no space for an idempotency record: delete without an idempotency key until space is free", s.GetShard())))
+		s.refuseUnlessRepeat(task, "the disks of shard %d have no space for an idempotency record: delete without an idempotency key until space is free")
 	case task.IsWrite() && s.leader != nil && s.leader.isStalled():
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonCommitStalled, fmt.Sprintf("a majority of shard %d cannot append, because its disks are full or stalled: see onelog status", s.GetShard())))
 	case task.IsWrite() && s.refusesWrites && s.IsThrottled():
@@ -146,6 +144,23 @@ func (s *Shard) startTask(task *Task) {
 	default:
 		task.term = s.GetTerm()
 		s.runLocalRead(task)
+	}
+}
+
+// refuseUnlessRepeat refuses a write for lack of disk space, with a message that formats the shard's ID. It answers a repeat,
+// which stores nothing, because retention time advances meanwhile.
+func (s *Shard) refuseUnlessRepeat(task *Task, format string) {
+	hasResult, isResolved := false, true
+	if task.Request.Idempotency != nil && !s.leader.isStalled() && !s.mustWait() {
+		hasResult, isResolved = s.leader.evaluator.FindResult(&task.Task, s.getTime(), &s.scratch.Evaluation)
+	}
+	switch {
+	case !isResolved:
+		s.fetchRecords(task)
+	case hasResult:
+		s.evaluateTask(task)
+	default:
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull, fmt.Sprintf(format, s.GetShard())))
 	}
 }
 

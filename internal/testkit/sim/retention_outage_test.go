@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -52,5 +53,21 @@ func TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites(t *testing.T) 
 		for _, machine := range s.nodes {
 			machine.heldShard.Store(noShard)
 		}
+	})
+}
+
+// Retention time advances on full disks, because expiry is what frees them.
+func TestFullDisk_AnswersRepeats(t *testing.T) {
+	runScenario(t, newFullDiskOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		increment, key := s.newClientIncrementer(time.Hour), s.getKey(testedShard, "balance")
+		require.NoError(s.t, increment(s.ctx, key, 0))
+		s.fillAllDisks(0, s.nodes...)
+		require.NoError(s.t, increment(s.ctx, key, 0))
+		require.ErrorIs(s.t, increment(s.ctx, key, 1), client.ErrOverloaded)
+		require.Equal(s.t, "1", s.readValue(key))
+		for _, machine := range s.nodes {
+			machine.getDisk().SetCapacity(100 * smallDiskSize)
+		}
+		s.waitUntilDisksHaveSpace(recoveryTimeout)
 	})
 }
