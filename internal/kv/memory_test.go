@@ -96,7 +96,10 @@ func TestTask_HasNoEffectWithoutMemoryForItsResults(t *testing.T) {
 	message.Operations[0].Key = []byte("{large}counter")
 	message.Operations = append(message.Operations, buildGet("{large}0"))
 	full := budget.New(16 << 20)
-	full.NewAccount().Charge(full.GetLimit())
+	// What one account holds beyond its share takes nothing from others.
+	for range 4 {
+		full.NewAccount().Charge(full.GetLimit() / 4)
+	}
 	task := newTask(message)
 	require.Nil(t, shard.executeCharged(task, full.NewAccount()))
 	require.Zero(t, shard.evaluator.GetEntrySize())
