@@ -21,7 +21,7 @@ The shard ignored a record that it still stored, executed the request, and overw
   period has therefore passed its retry deadline, and ends as unknown.
 - A stream's request without a retry deadline keeps its result for as long as its client may retry: its timeout, and at most 55 minutes.
 - An attempt that arrives when its own record may have expired ends as unknown even if it finds a record, because that can be a later write's.
-- The command line dates its call from before it connects.
+- The command line dates its call from before it connects. When a shard refuses a deadline, the Go client takes the call's age from its wall clock if that shows more, because its monotonic clock stands still while its machine is suspended.
 
 The first rule created a new case, which I saw only when I checked "not applied" again. A call starts during the grace period, its first attempt is delayed, and its second finds the record. The caller gets the old result or
 a mismatch. The record then expires, and the first attempt executes within its deadline. So the shard marks such a response with `is_past_retention`, and whoever has an unanswered attempt reports unknown.

@@ -75,6 +75,8 @@ type call struct {
 	expiresAt time.Duration
 	// retryOrigin is the start of the caller's call, from which the retry deadline counts. It can be negative.
 	retryOrigin time.Duration
+	// wallOriginMs is retryOrigin by the wall clock, in Unix milliseconds.
+	wallOriginMs int64
 	// repeatableUntil is 0 unless the leader may be of a release that ignores the retry deadline.
 	repeatableUntil time.Duration
 	// deadline is that of ctx, or 0.
@@ -139,10 +141,11 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 		capacity += maxRetryDeadlineSize
 	}
 	if message.Idempotency != nil && !c.isRead {
-		c.retryOrigin = now
-		if history, found := ctx.Value(historyKey{}).(History); found {
-			c.retryOrigin, c.isUnknown = history.StartTime.Sub(r.startTime), history.IsUnknown
+		history, found := ctx.Value(historyKey{}).(History)
+		if !found {
+			history = History{StartTime: time.Now()}
 		}
+		c.retryOrigin, c.wallOriginMs, c.isUnknown = history.StartTime.Sub(r.startTime), history.StartTime.UnixMilli(), history.IsUnknown
 		if !r.table.Load().checksRetryDeadlines {
 			// The other half of the retention covers the delay of the last attempt.
 			c.repeatableUntil = max(c.retryOrigin+time.Duration(request.GetRetentionMs(message.Idempotency))*time.Millisecond/2, 1)

@@ -33,6 +33,13 @@ func (s *shard) appendExpiry(c *call) {
 	}
 }
 
+// includeSuspension adds to the call's age the time for which this machine was suspended, which only its wall clock shows.
+func (c *call) includeSuspension(now time.Duration, wallMs int64) {
+	if c.retryDurationMs != 0 {
+		c.retryOrigin = min(c.retryOrigin, now-time.Duration(wallMs-c.wallOriginMs)*time.Millisecond)
+	}
+}
+
 // renewExpiry repeats a call with an expiry from the shard's own time, after cluster
 // time has stepped. That is safe only if no earlier attempt may have taken effect,
 // because the shard may have dropped its result.
@@ -41,6 +48,7 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 		return false
 	}
 	c.renewalCount++
+	c.includeSuspension(now, time.Now().UnixMilli())
 	s.timeEpoch = max(s.timeEpoch, shardTime.Epoch)
 	c.encoded = c.encoded[:c.requestSize]
 	s.refusedStartMs, s.renewedStartMs = s.router.clusterStartMs.Load(), int64(shardTime.TimeMs)-now.Milliseconds()

@@ -26,7 +26,7 @@ var exactlyOnceMutations = []mutation{
 	},
 	{
 		name:         "router_ignores_local_attempt",
-		replacements: []replacement{{"internal/router/call.go", "(History); found", "(History); found && false"}},
+		replacements: []replacement{{"internal/router/call.go", "if !found {", "if !found || true {"}},
 		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},
 	},
 	{
@@ -48,5 +48,10 @@ var exactlyOnceMutations = []mutation{
 		name:         "relayed_request_is_relayed_again",
 		replacements: []replacement{{"internal/router/shard.go", " && !c.refusesRelay", ""}},
 		tests:        []testName{{"internal/router", "TestForwarding_RelaysNoRequestTwice"}},
+	},
+	{
+		name:         "renewal_ignores_suspension",
+		replacements: []replacement{{"internal/router/session.go", "c.includeSuspension(now, time.Now().UnixMilli())", ""}},
+		tests:        []testName{{"internal/router", "TestRenewExpiry_CountsASuspensionAfterTheStartOfTheCall"}},
 	},
 }
