@@ -56,12 +56,18 @@ type repair struct {
 	// state has the lowest index among the sources that were read.
 	state         *nodev1.AppliedState
 	receivedBytes int64
+	// blockage is that of the previous attempt, until this one has passed it or found its own.
+	blockage *repairBlockage
 }
+
+// repairBlockage is a position after which no source could read.
+type repairBlockage struct{ lastKey []byte }
 
 // repairRetry is the schedule of a shard whose repair has failed.
 type repairRetry struct {
-	dueTime time.Time
-	delay   time.Duration
+	dueTime  time.Time
+	delay    time.Duration
+	blockage *repairBlockage
 }
 
 // runRepairs repairs one replica at a time, because a repair holds that replica's flushes.
@@ -94,7 +100,7 @@ func (s *store) attemptRepair(shard uint32, retry repairRetry) (_ repairRetry, i
 	if startTime.Before(retry.dueTime) {
 		return retry, false
 	}
-	r := &repair{store: s, shard: shard, installer: s.engine.NewInstaller(keyspace.GetSpan(shard, s.shardCount))}
+	r := &repair{store: s, shard: shard, blockage: retry.blockage, installer: s.engine.NewInstaller(keyspace.GetSpan(shard, s.shardCount))}
 	defer r.installer.Abort()
 	err := r.replaceTables(s.ctx)
 	if err == nil {
@@ -108,7 +114,7 @@ func (s *store) attemptRepair(shard uint32, retry repairRetry) (_ repairRetry, i
 		s.logger.Warn("the repair of a replica failed and will be retried", "shard", shard, "error", err)
 	}
 	wait := delay - rand.N(delay/2) + time.Duration(r.receivedBytes/failedRepairRate)*time.Second
-	return repairRetry{dueTime: time.Now().Add(wait), delay: delay}, false
+	return repairRetry{dueTime: time.Now().Add(wait), delay: delay, blockage: r.blockage}, false
 }
 
 func (r *repair) replaceTables(ctx context.Context) error {
@@ -118,7 +124,16 @@ func (r *repair) replaceTables(ctx context.Context) error {
 			hosted.flush.isHeld = false
 		}
 	})
-	if _, err := callWorker(ctx, w, func() (struct{}, error) { return struct{}{}, r.selectTarget(w) }); err != nil {
+	selectTarget := func() (struct{}, error) { return struct{}{}, r.selectTarget(w) }
+	if r.blockage != nil {
+		if _, err := callWorker(ctx, w, selectTarget); err != nil {
+			return err
+		}
+		if err := r.probeBlockage(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := callWorker(ctx, w, selectTarget); err != nil {
 		return err
 	}
 	if err := r.readSources(ctx); err != nil {
@@ -135,11 +150,15 @@ func (r *repair) replaceTables(ctx context.Context) error {
 func (r *repair) selectTarget(w *worker) error {
 	switch hosted, unloaded := w.shards[r.shard], w.unloaded[r.shard]; {
 	case hosted != nil && hosted.IsDamaged():
-		hosted.flush.isHeld = true
+		// A probe installs nothing.
+		if r.blockage == nil {
+			hosted.flush.isHeld = true
+		}
 		r.target, r.minIndex = &runningTarget{w, hosted}, hosted.GetAppliedIndex()
 		r.sources = slices.Clone(hosted.GetMembership().Members)
 	case unloaded != nil:
 		r.target, r.minIndex = &unloadedTarget{worker: w, shard: r.shard, replica: unloaded}, unloaded.flushedIndex
+		r.sources = nil
 		for _, nodeID := range r.store.node.LoadTopology().Shards[r.shard].NodeIds {
 			if nodeID != r.store.identity.NodeId {
 				r.sources = append(r.sources, &nodev1.Member{NodeId: nodeID})
@@ -152,6 +171,29 @@ func (r *repair) selectTarget(w *worker) error {
 	return nil
 }
 
+// probeBlockage returns nil once a source can read beyond the blockage. Until then a transfer
+// is futile, and would hold the flushes of every replica of the shard, since all are damaged.
+func (r *repair) probeBlockage(ctx context.Context) error {
+	errPassed := errors.New("the source has a record after the blockage")
+	failures := []error{fmt.Errorf("no replica of shard %d can read the damaged records", r.shard)}
+	for _, source := range r.listConnectedSources() {
+		err := r.streamRecords(ctx, source, &nodev1.Repair{LastKey: r.blockage.lastKey, AllowsDamage: true},
+			func(context.Context, *nodev1.AppliedState) error { return nil }, func(_, _ []byte) error { return errPassed })
+		if err == nil || errors.Is(err, errPassed) {
+			r.blockage = nil
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("node %d: %w", source.NodeId, err))
+	}
+	return errors.Join(failures...)
+}
+
+func (r *repair) listConnectedSources() []*nodev1.Member {
+	return slices.DeleteFunc(slices.Clone(r.sources), func(source *nodev1.Member) bool {
+		return source.NodeId != r.store.identity.NodeId && !r.store.isConnected(source.NodeId)
+	})
+}
+
 // readSources fills the installer. Each source continues after the last key of the previous one.
 // Damaged sources, the local replica included, are read only if every connected one is damaged, absent or behind.
 func (r *repair) readSources(ctx context.Context) error {
@@ -159,10 +201,7 @@ func (r *repair) readSources(ctx context.Context) error {
 	for allowsDamage := false; ; allowsDamage = true {
 		failures := []error{fmt.Errorf("no replica of shard %d has sent all records", r.shard)}
 		startKey, hasIntactSource := bytes.Clone(r.installer.GetLastKey()), false
-		for _, source := range r.sources {
-			if source.NodeId != r.store.identity.NodeId && !r.store.isConnected(source.NodeId) {
-				continue
-			}
+		for _, source := range r.listConnectedSources() {
 			err := r.readSource(ctx, source, allowsDamage)
 			if err == nil {
 				return nil
@@ -171,7 +210,10 @@ func (r *repair) readSources(ctx context.Context) error {
 			code := status.Code(err)
 			hasIntactSource = hasIntactSource || code != codes.DataLoss && code != codes.FailedPrecondition
 		}
-		if !allowsDamage && hasIntactSource || allowsDamage && bytes.Equal(startKey, r.installer.GetLastKey()) {
+		if allowsDamage && bytes.Equal(startKey, r.installer.GetLastKey()) {
+			r.blockage = &repairBlockage{startKey}
+		}
+		if r.blockage != nil || !allowsDamage && hasIntactSource {
 			return errors.Join(failures...)
 		}
 	}
@@ -185,6 +227,15 @@ func (s *store) isConnected(nodeID uint32) bool {
 }
 
 func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDamage bool) error {
+	position := &nodev1.Repair{LastKey: bytes.Clone(r.installer.GetLastKey()), AllowsDamage: allowsDamage}
+	return r.streamRecords(ctx, source, position, r.acceptState, r.installer.Add)
+}
+
+// streamRecords passes a source's state to visitState, and its records after position to add.
+func (r *repair) streamRecords(
+	ctx context.Context, source *nodev1.Member, position *nodev1.Repair,
+	visitState func(context.Context, *nodev1.AppliedState) error, add func(key, record []byte) error,
+) error {
 	s := r.store
 	connection, err := s.dialNode(source.NodeId)
 	if err != nil {
@@ -196,28 +247,27 @@ func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDa
 	if source.NodeId != s.identity.NodeId {
 		s.watchConnectedPeer(ctx, abort, source.NodeId)
 	}
-	client, replicaID, lastKey := nodev1.NewNodeClient(connection), source.ReplicaId, bytes.Clone(r.installer.GetLastKey())
+	client, replicaID := nodev1.NewNodeClient(connection), source.ReplicaId
 	if replicaID == 0 {
 		if replicaID, err = fetchReplicaID(ctx, client, r.shard); err != nil {
 			return err
 		}
 	}
 	chunks, err := client.ReadReplica(ctx, &nodev1.ReplicaRequest{
-		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: replicaID, Index: r.minIndex,
-		Repair: &nodev1.Repair{LastKey: lastKey, AllowsDamage: allowsDamage},
+		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: replicaID, Index: r.minIndex, Repair: position,
 	})
 	if err != nil {
 		return err
 	}
 	receive := snapshot.ObserveState(s.watchChunks(chunks.Recv, transferTimeout, abort), func(state *nodev1.AppliedState) error {
-		return r.acceptState(ctx, state)
+		return visitState(ctx, state)
 	})
 	_, err = snapshot.Read(ctx, receive, s.snapshots.receiveRate, func(key, record []byte) error {
 		// A source of format version 2 starts at the first key.
-		if r.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, lastKey) <= 0 {
+		if r.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, position.LastKey) <= 0 {
 			return nil
 		}
-		return r.installer.Add(key, record)
+		return add(key, record)
 	})
 	return err
 }

@@ -29,11 +29,11 @@ func (s *store) readIntactEntries(shard uint32, low, high uint64) ([]*raftpb.Ent
 
 // sendStoredEntries sends one batch of the durable entries after request.Index, even if they are uncommitted or the replica is not loaded.
 func (s *store) sendStoredEntries(request *nodev1.ReplicaRequest, send func(*nodev1.EntryBatch) error) error {
-	before := s.log.GetShards()[request.ShardId]
-	entries, err := s.readIntactEntries(request.ShardId, request.Index+1, before.LastIndex+1)
+	replicaID, lastIndex := s.log.GetDurableEnd(request.ShardId)
+	entries, err := s.readIntactEntries(request.ShardId, request.Index+1, lastIndex+1)
 	// Another replica may replace the log during the read.
-	after := s.log.GetShards()[request.ShardId]
-	if request.ClusterId != s.identity.ClusterId || before.ReplicaID != request.ReplicaId || after.ReplicaID != request.ReplicaId {
+	laterReplicaID, _ := s.log.GetDurableEnd(request.ShardId)
+	if request.ClusterId != s.identity.ClusterId || replicaID != request.ReplicaId || laterReplicaID != request.ReplicaId {
 		return fmt.Errorf("%w: shard %d has no log of replica %d of cluster %016x here", consensus.ErrRefused, request.ShardId, request.ReplicaId, request.ClusterId)
 	} else if err != nil {
 		return err

@@ -142,6 +142,9 @@ func (e *Engine) inspectShards(report *Report) error {
 			if err != nil {
 				return err
 			}
+			for _, lost := range stored.lostRanges {
+				report.Problems = append(report.Problems, fmt.Sprintf("shard %d: the records %v are lost", stored.shard, lost))
+			}
 			report.Shards = append(report.Shards, ShardReport{
 				Shard: stored.shard, FirstSlot: slot, FlushedIndex: stored.applied.Index, Term: stored.applied.Term,
 				ReplicaID: stored.applied.ReplicaId, ShardTimeMs: stored.applied.ShardTimeMs,

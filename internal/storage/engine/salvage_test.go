@@ -93,6 +93,11 @@ func TestSalvage_KeepsEveryRecordOutsideTheDamagedBlocks(t *testing.T) {
 			d.reopen()
 		}
 
+		report, err := Inspect(d.device.Clone().Mount(), testDirectory)
+		require.NoError(t, err)
+		require.Len(t, report.Problems, 2)
+		require.Contains(t, report.Problems[0], "are lost")
+
 		// Without its filter, a range refuses every key that has no record.
 		refusedNumbers = d.listRefusedNumbers()
 		for _, file := range d.device.ListFiles() {

@@ -191,6 +191,16 @@ func (s *Store) getFailure() error {
 // GetShards returns the shards' logs as they were at Open.
 func (s *Store) GetShards() map[uint32]ShardLog { return s.initialShards }
 
+// GetDurableEnd returns the replica ID and the last index of a shard's log as it is now, or zeros.
+func (s *Store) GetDurableEnd(shard uint32) (replicaID, lastIndex uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.index.shards[shard]; state != nil {
+		return state.ReplicaID, state.LastIndex
+	}
+	return 0, 0
+}
+
 // GetNodeState returns the node state as it was at Open.
 func (s *Store) GetNodeState() []byte { return s.initialNodeState }
 
