@@ -52,6 +52,8 @@ type Options struct {
 	// Congestion, if not nil, shortens the zero fill of new segments.
 	Congestion *disk.Congestion
 	Logger     *slog.Logger
+	// OnBoot runs before Open stores its boot, which is the last of boots. The others have their final offsets.
+	OnBoot func(boots []Position)
 	// OnDurable runs after each sync. It must not block.
 	OnDurable func()
 	// OnSync reports the duration of each batch's write and sync, after GetPosition
@@ -72,6 +74,9 @@ func (o *Options) applyDefaults() error {
 	o.SegmentSize = alignToBlock(max(minSegmentSize, min(cmp.Or(o.SegmentSize, DefaultSegmentSize), o.ReplayBudget/8)))
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.OnBoot == nil {
+		o.OnBoot = func([]Position) {}
 	}
 	if o.OnDurable == nil {
 		o.OnDurable = func() {}

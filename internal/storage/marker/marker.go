@@ -16,11 +16,26 @@ import (
 type Marker struct {
 	bootNumber, bootID, offset atomic.Uint64
 	currentShards              [keyspace.MaxShardCount/64 + 1]atomic.Uint64
+	// nextBootID is last, because earlier releases map the fields above.
+	nextBootID atomic.Uint64
 }
 
 // GetPosition returns the log's position after its last sync.
 func (m *Marker) GetPosition() logstore.Position {
 	return logstore.Position{BootNumber: m.bootNumber.Load(), BootID: m.bootID.Load(), Offset: m.offset.Load()}
+}
+
+// PrepareBoot is logstore.Options.OnBoot. If the previous start ended between this call and StartBoot, its boot
+// has acknowledged nothing, and the marker moves there first. See journal/interrupted-start-marker.md.
+func (m *Marker) PrepareBoot(boots []logstore.Position) {
+	if count := len(boots); count >= 3 {
+		marked, earlier, last := m.GetPosition(), boots[count-3], boots[count-2]
+		isMarked := earlier.BootNumber == marked.BootNumber && earlier.BootID == marked.BootID && earlier.Offset >= marked.Offset
+		if last.BootID == m.nextBootID.Load() && isMarked && last.Offset == earlier.Offset {
+			m.setPosition(last)
+		}
+	}
+	m.nextBootID.Store(boots[len(boots)-1].BootID)
 }
 
 // StartBoot moves the marker to a log that has just been opened. It keeps the
@@ -30,6 +45,10 @@ func (m *Marker) StartBoot(log *logstore.Store) {
 	if previous.BootNumber+1 != position.BootNumber || !log.ContainsPosition(previous) {
 		m.fillShards(0)
 	}
+	m.setPosition(position)
+}
+
+func (m *Marker) setPosition(position logstore.Position) {
 	m.offset.Store(position.Offset)
 	m.bootID.Store(position.BootID)
 	m.bootNumber.Store(position.BootNumber)
@@ -61,9 +80,8 @@ func (m *Marker) IsCurrent(shard uint32) bool {
 // Clone returns a copy in the process's own memory.
 func (m *Marker) Clone() *Marker {
 	clone := new(Marker)
-	clone.bootNumber.Store(m.bootNumber.Load())
-	clone.bootID.Store(m.bootID.Load())
-	clone.offset.Store(m.offset.Load())
+	clone.setPosition(m.GetPosition())
+	clone.nextBootID.Store(m.nextBootID.Load())
 	for index := range m.currentShards {
 		clone.currentShards[index].Store(m.currentShards[index].Load())
 	}
