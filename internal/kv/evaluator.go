@@ -54,6 +54,7 @@ type Evaluator struct {
 	ttlStart        uint64
 	clockBounds     clock.Bounds
 	lastObservation timeSample
+	observedRewind  ObservedRewind
 	lastVersion     uint64
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence

@@ -133,6 +133,23 @@ func (e *Evaluator) precedesRewind(message *onelogv1.Request) bool {
 	return bound != nil && message.RetryTimeEpoch <= bound.LastVersion && message.RetryDeadlineMs <= bound.TimeMs+maxSessionLifetimeMs
 }
 
+// ObservedRewind is a replica's latest applied rewind, and a monotonic time by which it had been proposed.
+type ObservedRewind struct {
+	LastVersion uint64
+	Elapsed     int64
+}
+
+// SetObservedRewind sets the rewind from which the age of the time epoch counts.
+func (e *Evaluator) SetObservedRewind(rewind ObservedRewind) { e.observedRewind = rewind }
+
+// getEpochAge returns a lower bound of the milliseconds since the latest rewind, proposals included.
+func (e *Evaluator) getEpochAge() uint64 {
+	if e.time.RewindBound == nil || e.time.RewindBound.LastVersion != e.observedRewind.LastVersion {
+		return 0
+	}
+	return uint64(e.host.GetElapsedMilli() - e.observedRewind.Elapsed)
+}
+
 func (e *Evaluator) checkExpiry(field string, expiresAt, epoch uint64, isRewound bool) (response *onelogv1.Response) {
 	deadline := e.time.Deadline
 	switch {
@@ -145,6 +162,7 @@ func (e *Evaluator) checkExpiry(field string, expiresAt, epoch uint64, isRewound
 	case isRewound:
 		response = NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
 			fmt.Sprintf("shard time was set back after time_epoch %d, so %s %d may have passed", epoch, field, expiresAt))
+		response.Error.TimeEpoch = &onelogv1.TimeEpoch{Epoch: e.getTimeEpoch(), AgeMs: e.getEpochAge()}
 	default:
 		return nil
 	}

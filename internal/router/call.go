@@ -75,6 +75,8 @@ type call struct {
 	expiresAt time.Duration
 	// retryOrigin is the start of the caller's call, from which the retry deadline counts. It can be negative.
 	retryOrigin time.Duration
+	// clusterStartMs is the cluster time at Router.startTime from which the expiry or the retry deadline was computed.
+	clusterStartMs int64
 	// wallOriginMs is retryOrigin by the wall clock, in Unix milliseconds.
 	wallOriginMs int64
 	// repeatableUntil is 0 unless the leader may be of a release that ignores the retry deadline.

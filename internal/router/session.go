@@ -9,13 +9,13 @@ import (
 )
 
 // newSession returns the identity of a call. clusterStartMs is the cluster time at Router.startTime.
-func (s *shard) newSession(c *call, clusterStartMs int64) *onelogv1.Session {
+func (s *shard) newSession(c *call, clusterStartMs int64, epoch uint64) *onelogv1.Session {
 	return &onelogv1.Session{
 		ClientId:        s.router.clientID,
 		Sequence:        c.sequence,
 		FirstUnanswered: s.head.sequence,
 		ExpiresAtMs:     uint64(clusterStartMs + (c.expiresAt + sessionMargin).Milliseconds()),
-		TimeEpoch:       s.timeEpoch,
+		TimeEpoch:       epoch,
 	}
 }
 
@@ -25,11 +25,15 @@ func (s *shard) appendExpiry(c *call) {
 	if clusterStartMs == s.refusedStartMs {
 		clusterStartMs = s.renewedStartMs
 	}
-	if c.expiresAt != 0 {
-		c.appendSession(s.newSession(c, clusterStartMs))
+	s.appendExpiryFrom(c, clusterStartMs, s.timeEpoch)
+}
+
+func (s *shard) appendExpiryFrom(c *call, clusterStartMs int64, epoch uint64) {
+	if c.clusterStartMs = clusterStartMs; c.expiresAt != 0 {
+		c.appendSession(s.newSession(c, clusterStartMs, epoch))
 	} else if c.retryDurationMs != 0 {
 		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryDeadlineField, uint64(max(clusterStartMs+c.retryOrigin.Milliseconds(), 0))+uint64(c.retryDurationMs))
-		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryTimeEpochField, s.timeEpoch)
+		c.encoded = appendVarintField(c.encoded, rpc.RequestRetryTimeEpochField, epoch)
 	}
 }
 
@@ -53,6 +57,26 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 	c.encoded = c.encoded[:c.requestSize]
 	s.refusedStartMs, s.renewedStartMs = s.router.clusterStartMs.Load(), int64(shardTime.TimeMs)-now.Milliseconds()
 	s.appendExpiry(c)
+	s.dispatchCall(c, now)
+	return true
+}
+
+// renewEpoch repeats a call that has begun after the shard's time was set back, with its previous expiry. The
+// shard has dropped no result of it before that expiry, so an earlier attempt may have taken effect.
+func (s *shard) renewEpoch(c *call, response *onelogv1.Response, now time.Duration) (isRenewed bool) {
+	startTime := c.retryOrigin
+	if c.expiresAt != 0 {
+		startTime = c.startedAt
+	}
+	epoch := request.GetCallEpoch(response, now-startTime)
+	if epoch == 0 || c.expiresAt == 0 && c.retryDurationMs == 0 || c.renewalCount == request.MaxRenewalCount {
+		return false
+	}
+	c.renewalCount++
+	s.timeEpoch = max(s.timeEpoch, epoch)
+	// A link may still be writing an earlier attempt.
+	c.encoded = append(make([]byte, 0, cap(c.encoded)), c.encoded[:c.requestSize]...)
+	s.appendExpiryFrom(c, c.clusterStartMs, epoch)
 	s.dispatchCall(c, now)
 	return true
 }

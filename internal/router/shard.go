@@ -265,7 +265,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
 		}
-		return s.renewExpiry(c, response.GetError().GetShardTime(), now)
+		return s.renewExpiry(c, response.GetError().GetShardTime(), now) || s.renewEpoch(c, response, now)
 	}
 	if response.Outcome != request.NotApplied && !c.isRead {
 		c.isUnknown = true

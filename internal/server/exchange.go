@@ -67,6 +67,9 @@ func (e *exchange) Reply(response *onelogv1.Response) {
 	switch requiredSize := response.Error.RequiredResultSize; {
 	case !e.isUnknown && e.renewDeadline(e.message, response, e.batch.queue.server, e.batch.view, e.shard):
 		e.startAttempt()
+	case e.renewEpoch(e.message, response, e.batch.queue.server, e.batch.view, e.shard):
+		e.isUnknown = isUnknown
+		e.startAttempt()
 	case requiredSize != 0 && (e.clientLimit == 0 || requiredSize <= e.clientLimit):
 		e.isUnknown = isUnknown
 		e.awaitMemory(int(requiredSize))

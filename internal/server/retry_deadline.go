@@ -37,6 +37,19 @@ func (d *retryDeadline) renewDeadline(message *onelogv1.Request, response *onelo
 	return true
 }
 
+// renewEpoch reports whether the request has arrived after the shard's time was set back, and message now has
+// that epoch. The deadline stays, so an earlier attempt may have taken effect.
+func (d *retryDeadline) renewEpoch(message *onelogv1.Request, response *onelogv1.Response, s *Server, view *clusterView, shard uint32) bool {
+	epoch := request.GetCallEpoch(response, s.getUptime()-d.arrivedAt)
+	if epoch == 0 || d.remainingRenewalCount == 0 {
+		return false
+	}
+	d.remainingRenewalCount--
+	view.timeEpochs[shard].Store(epoch)
+	message.RetryTimeEpoch = epoch
+	return true
+}
+
 func (d *retryDeadline) setDeadline(message *onelogv1.Request, s *Server, nowMs, epoch uint64) {
 	ageMs := uint64((s.getUptime() - d.arrivedAt).Milliseconds())
 	message.RetryDeadlineMs, message.RetryTimeEpoch = nowMs-min(nowMs, ageMs)+uint64(request.GetRetryDurationMs(message.Idempotency)), epoch

@@ -199,6 +199,11 @@ func (s *Server) executeRequest(ctx context.Context, view *clusterView, principa
 			response = s.attemptRequest(ctx, l, view, shard, message, false)
 			continue
 		}
+		if l.renewEpoch(message, response, s, view, shard) {
+			message.MaxResultSize = 0
+			response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message, true))
+			continue
+		}
 		size := int(response.Error.RequiredResultSize)
 		if size == 0 {
 			break

@@ -37,6 +37,12 @@ func (s *Shard) getTime() uint64 {
 	return uint64(max(int64(now)+bounds.Expiry, 0))
 }
 
+func (s *Shard) observeRewind() {
+	if version := s.state.GetShardTime().RewindBound.GetLastVersion(); version != s.lastRewind.LastVersion {
+		s.lastRewind = kv.ObservedRewind{LastVersion: version, Elapsed: s.host.GetElapsedMilli()}
+	}
+}
+
 // GetTimeAhead returns how far deadline time is ahead of cluster time, unless the
 // next entry would set it back.
 func (s *Shard) GetTimeAhead() uint64 {
@@ -69,6 +75,7 @@ func (s *Shard) ProposeTime() {
 // it first proposes the time that was reached, and opens the entry that sets shard time back.
 func (s *Shard) getEntryTime() uint64 {
 	evaluator, now := s.leader.evaluator, s.getTime()
+	evaluator.SetObservedRewind(s.lastRewind)
 	if reachedTime := evaluator.ObserveClusterTime(now); reachedTime != 0 {
 		s.proposeEntry()
 		evaluator.OpenEntry(reachedTime)

@@ -68,6 +68,7 @@ type Shard struct {
 	follower    followerReads
 	freshness   freshness
 	clockBounds clockBounds
+	lastRewind  kv.ObservedRewind
 }
 
 // New returns an inactive replica. Call RecoverEntry for each entry after the
@@ -85,6 +86,7 @@ func New(config consensus.Config, host Host, scratch *Scratch) (*Shard, error) {
 // Start ends recovery.
 func (s *Shard) Start() error {
 	s.isStarted = true
+	s.observeRewind()
 	return s.Group.Start()
 }
 
@@ -135,6 +137,9 @@ func (s stateMachine) ApplyEntry(data []byte) error {
 	checksumRequested, err := s.state.ApplyEntry(data)
 	if err != nil {
 		return err
+	}
+	if s.isStarted {
+		s.observeRewind()
 	}
 	if checksumRequested && s.isStarted {
 		s.host.ComputeChecksum(s.Shard)

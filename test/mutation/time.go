@@ -42,6 +42,11 @@ var timeMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},
 	},
 	{
+		name:         "epoch_for_older_call",
+		replacements: []replacement{{"internal/request/epoch.go", "epoch.GetAgeMs() < uint64(minAge.Milliseconds())", "minAge < 0"}},
+		tests:        []testName{{"internal/request", "TestGetCallEpoch_IsOnlyForACallThatIsYoungerThanTheEpoch"}},
+	},
+	{
 		name:         "rewind_from_last_entry",
 		replacements: []replacement{{"internal/kv/unlogged_time.go", "last.time != 0", "false"}},
 		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},

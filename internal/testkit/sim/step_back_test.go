@@ -41,3 +41,15 @@ func TestStepBack_RevivesNoRecordOfAnIdleShard(t *testing.T) {
 		})
 	}
 }
+
+// No client or node knows the shard's epoch before its first attempt has an unknown outcome.
+func TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.rewindShardTime()
+		time.Sleep(100 * time.Millisecond)
+		for _, machine := range s.nodes {
+			machine.stallDisk(4*time.Second, isLogFile)
+		}
+		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
+	})
+}

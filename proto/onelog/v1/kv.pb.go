@@ -1205,7 +1205,10 @@ type Error struct {
 	ShardTime *ShardTime `protobuf:"bytes,5,opt,name=shard_time,json=shardTime,proto3" json:"shard_time,omitempty"`
 	// With ERROR_CODE_OVERLOADED and ERROR_CODE_UNAVAILABLE. With ERROR_CODE_TIMEOUT,
 	// the reason of the last failed attempt, if it had one.
-	Reason        RefusalReason `protobuf:"varint,6,opt,name=reason,proto3,enum=onelog.v1.RefusalReason" json:"reason,omitempty"`
+	Reason RefusalReason `protobuf:"varint,6,opt,name=reason,proto3,enum=onelog.v1.RefusalReason" json:"reason,omitempty"`
+	// Set if this attempt changed nothing only because of its time epoch. A call that is younger than the epoch may be
+	// sent again with it and an unchanged expiry or deadline, also after an attempt with an unknown outcome.
+	TimeEpoch     *TimeEpoch `protobuf:"bytes,7,opt,name=time_epoch,json=timeEpoch,proto3" json:"time_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1285,67 @@ func (x *Error) GetReason() RefusalReason {
 	return RefusalReason_REFUSAL_REASON_UNSPECIFIED
 }
 
+func (x *Error) GetTimeEpoch() *TimeEpoch {
+	if x != nil {
+		return x.TimeEpoch
+	}
+	return nil
+}
+
+// TimeEpoch is the period since a shard last set its time back.
+type TimeEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The period has lasted at least this long.
+	AgeMs         uint64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeEpoch) Reset() {
+	*x = TimeEpoch{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeEpoch) ProtoMessage() {}
+
+func (x *TimeEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeEpoch.ProtoReflect.Descriptor instead.
+func (*TimeEpoch) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TimeEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *TimeEpoch) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record's version after the operation. 0 means absent.
@@ -1300,7 +1364,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1376,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1389,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -1388,7 +1452,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1464,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1477,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1487,7 +1551,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1563,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1576,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1550,7 +1614,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1626,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1639,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1609,7 +1673,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1685,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1698,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1666,7 +1730,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1742,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1755,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -1756,7 +1820,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1832,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1845,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1833,7 +1897,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1909,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1922,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1921,7 +1985,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1997,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2010,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -2036,7 +2100,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2112,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2125,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -2095,7 +2159,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2171,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2184,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2157,7 +2221,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2233,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2246,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -2272,7 +2336,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2348,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2361,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -2324,7 +2388,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2400,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2413,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -2431,7 +2495,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\rR\x05index\x12\x1f\n" +
 	"\vends_import\x18\x04 \x01(\bR\n" +
-	"endsImport\"\x8a\x02\n" +
+	"endsImport\"\xbf\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.onelog.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2439,7 +2503,12 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x14required_result_size\x18\x04 \x01(\rR\x12requiredResultSize\x123\n" +
 	"\n" +
 	"shard_time\x18\x05 \x01(\v2\x14.onelog.v1.ShardTimeR\tshardTime\x120\n" +
-	"\x06reason\x18\x06 \x01(\x0e2\x18.onelog.v1.RefusalReasonR\x06reason\"\x88\x01\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x18.onelog.v1.RefusalReasonR\x06reason\x123\n" +
+	"\n" +
+	"time_epoch\x18\a \x01(\v2\x14.onelog.v1.TimeEpochR\ttimeEpoch\"8\n" +
+	"\tTimeEpoch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\x88\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2617,7 +2686,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -2634,20 +2703,21 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(*Request)(nil),              // 12: onelog.v1.Request
 	(*ImportPosition)(nil),       // 13: onelog.v1.ImportPosition
 	(*Error)(nil),                // 14: onelog.v1.Error
-	(*Result)(nil),               // 15: onelog.v1.Result
-	(*Response)(nil),             // 16: onelog.v1.Response
-	(*RequestBatch)(nil),         // 17: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 18: onelog.v1.ResponseBatch
-	(*GetRequest)(nil),           // 19: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 20: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 21: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 22: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 23: onelog.v1.CompareAndSetRequest
-	(*TransactRequest)(nil),      // 24: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 25: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 26: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 27: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 28: onelog.v1.Routing.Shard
+	(*TimeEpoch)(nil),            // 15: onelog.v1.TimeEpoch
+	(*Result)(nil),               // 16: onelog.v1.Result
+	(*Response)(nil),             // 17: onelog.v1.Response
+	(*RequestBatch)(nil),         // 18: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 19: onelog.v1.ResponseBatch
+	(*GetRequest)(nil),           // 20: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 21: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 22: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 23: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 24: onelog.v1.CompareAndSetRequest
+	(*TransactRequest)(nil),      // 25: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 26: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 27: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 28: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 29: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
@@ -2663,50 +2733,51 @@ var file_onelog_v1_kv_proto_depIdxs = []int32{
 	4,  // 10: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
 	9,  // 11: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
 	5,  // 12: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
-	3,  // 13: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
-	15, // 14: onelog.v1.Response.results:type_name -> onelog.v1.Result
-	14, // 15: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	12, // 16: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	16, // 17: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	0,  // 18: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 19: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	10, // 20: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 21: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 22: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	10, // 23: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 24: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	10, // 25: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 26: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	10, // 27: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 28: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	6,  // 29: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	10, // 30: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 31: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	27, // 32: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	28, // 33: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	19, // 34: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	20, // 35: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	21, // 36: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	22, // 37: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	23, // 38: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	24, // 39: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	11, // 40: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	17, // 41: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	25, // 42: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	16, // 43: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	16, // 44: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	16, // 45: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	16, // 46: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	16, // 47: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	16, // 48: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	16, // 49: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	18, // 50: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	26, // 51: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 13: onelog.v1.Error.time_epoch:type_name -> onelog.v1.TimeEpoch
+	3,  // 14: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
+	16, // 15: onelog.v1.Response.results:type_name -> onelog.v1.Result
+	14, // 16: onelog.v1.Response.error:type_name -> onelog.v1.Error
+	12, // 17: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	17, // 18: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	0,  // 19: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 20: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	10, // 21: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 22: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 23: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	10, // 24: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 25: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	10, // 26: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 27: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	10, // 28: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 29: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	6,  // 30: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	10, // 31: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 32: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	28, // 33: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	29, // 34: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	20, // 35: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	21, // 36: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	22, // 37: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	23, // 38: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	24, // 39: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	25, // 40: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	11, // 41: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	18, // 42: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	26, // 43: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	17, // 44: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	17, // 45: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	17, // 46: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	17, // 47: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	17, // 48: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	17, // 49: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	17, // 50: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	19, // 51: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	27, // 52: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	44, // [44:53] is the sub-list for method output_type
+	35, // [35:44] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -2715,8 +2786,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[16].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[17].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[17].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[18].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -2726,7 +2797,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
