@@ -47,6 +47,21 @@ var timeMutations = []mutation{
 		tests:        []testName{{"internal/request", "TestGetCallEpoch_IsOnlyForACallThatIsYoungerThanTheEpoch"}},
 	},
 	{
+		name:         "node_with_fault_stays_fit",
+		replacements: []replacement{{"internal/node/health.go", `return accessFault != "" || h.probationReason.Load() != nil`, "return false"}},
+		tests:        []testName{nameSimulationTest("TestLeader_WhoseTableReadsHangYields")},
+	},
+	{
+		name:         "lost_packets_are_no_fault",
+		replacements: []replacement{{"internal/transport/stability.go", "unstableCount > max(stableCount, 1)", "false"}},
+		tests:        []testName{nameSimulationTest("TestLeader_WhoseLargePacketsAreLostYields")},
+	},
+	{
+		name:         "unreadable_table_is_no_damage",
+		replacements: []replacement{{"internal/storage/engine/errors.go", "e.recordFailedRead(err)", ""}},
+		tests:        []testName{{"internal/storage/engine", "TestReadError_DamagesAShardOnlyWhileItPersists"}},
+	},
+	{
 		name:         "rewind_from_last_entry",
 		replacements: []replacement{{"internal/kv/unlogged_time.go", "last.time != 0", "false"}},
 		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},
