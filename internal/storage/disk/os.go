@@ -39,12 +39,13 @@ func getDiskUsage(path string) (vfs.DiskUsage, error) {
 func openDirectFile(path, name string) (DirectFile, error) {
 	for flag := directFlag; ; {
 		fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC|flag, 0)
-		if err == nil {
+		switch {
+		case err == nil:
 			return osDirectFile{os.NewFile(uintptr(fd), name), flag == 0}, nil
-		} else if errors.Is(err, syscall.EINVAL) && flag != 0 {
+		case errors.Is(err, syscall.EINVAL) && flag != 0:
 			// The file system has no O_DIRECT. The syncs make its writes as durable.
 			flag = 0
-		} else if !errors.Is(err, syscall.EINTR) {
+		case !errors.Is(err, syscall.EINTR):
 			return nil, &os.PathError{Op: "open", Path: name, Err: err}
 		}
 	}

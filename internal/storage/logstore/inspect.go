@@ -42,11 +42,12 @@ func Inspect(fs disk.FS, path string) (*Report, error) {
 		report.Position = boots[len(boots)-1]
 		report.Position.Offset = r.shardFrameNumber
 	}
-	if r.tailLoss == TailLossCertain {
+	switch {
+	case r.tailLoss == TailLossCertain:
 		return nil, fmt.Errorf("inspect log: final frame %d has a flipped bit: %w", r.frameNumber+1, disk.ErrCorrupt)
-	} else if r.control.tailLoss == TailLossCertain {
+	case r.control.tailLoss == TailLossCertain:
 		return nil, fmt.Errorf("inspect log: a start has found synced frames missing, and not every replica has caught up since: %w", disk.ErrCorrupt)
-	} else if r.tailLoss == TailLossPossible {
+	case r.tailLoss == TailLossPossible:
 		report.Warnings = append(report.Warnings, fmt.Sprintf("final frame %d is torn or damaged", r.frameNumber+1))
 	}
 	if r.control.copyError != nil {
