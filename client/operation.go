@@ -124,7 +124,7 @@ func WithIdempotencyKey(key string) Option {
 	}}
 }
 
-// WithRetention sets how long the idempotency key is kept.
+// WithRetention sets the minimum time for which the idempotency key is kept.
 func WithRetention(retention time.Duration) Option {
 	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
 		if message.Idempotency == nil {

@@ -60,7 +60,7 @@ func TestFollowerRead_LeavesALeaderWhoseReadsHang(t *testing.T) {
 }
 
 func TestFollowerRead_TakesTheAnswerToAnEarlierAttempt(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
+	runTest(t, func(_ *testing.T, f fixture) {
 		f.SetHandler(func(a servertest.Attempt) { time.AfterFunc(3*time.Second, a.Apply) })
 		f.readAsFollower(3100 * time.Millisecond)
 	})
