@@ -2,6 +2,8 @@ package backup
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +44,22 @@ func TestPlanFromSurvey_RefusesLostNodesOfFormatVersion1UnlessConfirmed(t *testi
 	require.ErrorContains(t, planRecovery(1, false), "--accept-unfenced-nodes")
 	require.NoError(t, planRecovery(1, true))
 	require.NoError(t, planRecovery(2, false))
+}
+
+// The third recovery sees no membership, but a controller may still have that of the second.
+func TestPlanFromSurvey_ChoosesHigherReplicaIDsThanAllEarlierRecoveries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		survivor := &nodev1.NodeDescriptor{Id: 1, StoreId: 7}
+		topology := &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{survivor}, Shards: []*nodev1.Placement{{NodeIds: []uint32{1}}}}
+		statuses := map[uint32]*nodev1.NodeStatus{1: {State: nodev1.NodeStatus_STATE_ACTIVE, Node: survivor}}
+		planMembership := func(reported *nodev1.Membership) *nodev1.Membership {
+			time.Sleep(time.Second)
+			survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Shards: []planner.ShardReport{{Membership: reported}}})
+			recovery, err := planFromSurvey(t.Context(), survey, RecoveryOptions{}, false, nil)
+			require.NoError(t, err)
+			return recovery.Shards[0].membership
+		}
+		second := planMembership(planMembership(nil))
+		require.Greater(t, planMembership(nil).Members[0].ReplicaId, second.NextReplicaId)
+	})
 }
