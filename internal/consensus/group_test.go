@@ -88,14 +88,15 @@ func (l testLink) GetFlags() transport.Flags { return transport.FlagCompares }
 func (l testLink) IsCongested() bool         { return l.group.isCongested }
 func (l testLink) IsSuspect() bool           { return false }
 
-func (h *testHost) GetFormatVersion() uint32 { return format.CurrentVersion }
-func (h *testHost) GetRandom() uint64        { return h.group.random.Uint64() }
-func (h *testHost) IsLightlyLoaded() bool    { return false }
-func (h *testHost) IsUnfit() bool            { return false }
-func (h *testHost) IsThrottled(*Group) bool  { return h.isThrottled }
-func (h *testHost) GetLogRoom() int64        { return cmp.Or(h.logRoom, math.MaxInt64) }
-func (h *testHost) IsFull(*Group) bool       { return h.isFull }
-func (h *testHost) RecordElection(bool)      {}
+func (h *testHost) GetFormatVersion() uint32          { return format.CurrentVersion }
+func (h *testHost) GetRandom() uint64                 { return h.group.random.Uint64() }
+func (h *testHost) IsLightlyLoaded() bool             { return false }
+func (h *testHost) IsUnfit() bool                     { return false }
+func (h *testHost) IsThrottled(*Group) bool           { return h.isThrottled }
+func (h *testHost) GetLogRoom() int64                 { return cmp.Or(h.logRoom, math.MaxInt64) }
+func (h *testHost) HasReserveFor(*Group, []byte) bool { return false }
+func (h *testHost) IsFull(*Group) bool                { return h.isFull }
+func (h *testHost) RecordElection(bool)               {}
 
 func (h *testHost) GetLink(nodeID uint32) Link {
 	if h.streams != nil {

@@ -43,6 +43,8 @@ type Host interface {
 	IsFull(g *Group) bool
 	// GetLogRoom returns the bytes of entries that the log can take. Unless it is positive, every replica is full.
 	GetLogRoom() int64
+	// HasReserveFor reports whether even a full replica can take an entry with data, because reads wait for such entries.
+	HasReserveFor(g *Group, data []byte) bool
 
 	AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry)
 	// HoldResponse calls g.ReleaseResponse once all earlier appends are durable.

@@ -119,7 +119,7 @@ func (g *Group) handleLeaderMessage(sender *member, m *wire.Message) {
 		return
 	}
 	isThrottled := g.host.IsThrottled(g)
-	if m.Kind != kindAppend || ((!isThrottled || !g.host.IsFull(g) || g.needsTermStart(m)) && g.trimEntries(m, isThrottled)) {
+	if m.Kind != kindAppend || ((!isThrottled || !g.host.IsFull(g) || g.needsTermStart(m) || g.hasReserveFor(m)) && g.trimEntries(m, isThrottled)) {
 		g.stepMessage(sender, m, m.Term == g.term && m.From == g.leaderID)
 	}
 	if isThrottled || g.throttledTerm != 0 {

@@ -287,7 +287,7 @@ func (g *Group) acceptRecord(record *wire.StreamRecord) bool {
 	switch {
 	case len(record.Data) == 0:
 		g.followLeader(record.Commit, nil)
-	case !isThrottled || !g.host.IsFull(g):
+	case !isThrottled || !g.host.IsFull(g) || g.host.HasReserveFor(g, record.Data):
 		g.followLeader(record.Commit, g.scratch.newEntry(record.Index+1, record.Term, raftpb.EntryNormal, record.Data))
 	default:
 		return false

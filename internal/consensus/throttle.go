@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -44,6 +46,13 @@ func (g *Group) updateThrottledMajority() (hasThrottledFollower bool) {
 	g.leader.hasThrottledMajority = hasThrottledFollower &&
 		!hasMajority(g.members, func(voter *member) bool { return !voter.throttled && voter.isLive() })
 	return hasThrottledFollower
+}
+
+// hasReserveFor reports whether a full replica takes the entries of an append.
+func (g *Group) hasReserveFor(m *wire.Message) bool {
+	return len(m.Entries) > 0 && !slices.ContainsFunc(m.Entries, func(entry *raftpb.Entry) bool {
+		return entry.GetType() != raftpb.EntryNormal || !g.host.HasReserveFor(g, entry.Data)
+	})
 }
 
 // trimEntries drops the entries of an append that the log has no room for, and reports whether to handle

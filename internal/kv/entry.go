@@ -97,6 +97,12 @@ func newEntryReader(entry []byte) entryReader {
 	return reader
 }
 
+// HasEffects reports whether an entry does more than advance shard time. An empty one does not.
+func HasEffects(entry []byte) bool {
+	reader := newEntryReader(entry)
+	return reader.decoder.Len() > 0
+}
+
 // readEffect returns false at the end of the entry or on malformed input.
 func (r *entryReader) readEffect(next *effect) bool {
 	if r.decoder.Len() == 0 {

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -20,6 +21,8 @@ const (
 	maxLoadCount = 1
 	// A replica is throttled, and then full, at these shares of its limits.
 	throttledPercent, fullPercent = 100, 125
+	// reservePercent is the share of its log limit up to which a full replica takes entries without effects.
+	reservePercent = 150
 )
 
 // The methods below, and those in reader.go, snapshot_send.go and checksum.go, implement shard.Host.
@@ -42,6 +45,13 @@ func (w *worker) IsThrottled(r *consensus.Group) bool {
 
 func (w *worker) IsFull(r *consensus.Group) bool {
 	return w.GetLogRoom() <= 0 || w.store.log.GetFlushLag() == logstore.FlushLagFull || w.exceedsLimits(r, fullPercent)
+}
+
+// HasReserveFor stays within the log's room, so the replay budget holds.
+func (w *worker) HasReserveFor(r *consensus.Group, data []byte) bool {
+	hosted := w.shards[r.GetShard()]
+	return hosted != nil && !kv.HasEffects(data) && !r.IsExcluded() && w.GetLogRoom() > 0 &&
+		100*hosted.flush.usage.log <= reservePercent*w.flusher.shardLimit.log
 }
 
 func (w *worker) GetLogRoom() int64 {

@@ -21,6 +21,8 @@ type leadership struct {
 	proposed fifo.Queue[*Task]
 	// The open entry has the number sealedCount.
 	sealedCount, appliedCount uint64
+	// sealTime is the Host.GetElapsedMilli of the last proposal.
+	sealTime int64
 	// stalledTicks counts the ticks for which proposals have waited since one was last applied.
 	stalledTicks int
 	// unconfirmed are the reads whose response is computed. Each waits for its round, and for those before it.
@@ -81,7 +83,7 @@ func (s *Shard) hasOpenEntry() bool {
 // proposeEntry proposes all writes that were evaluated since the last call as one entry.
 func (s *Shard) proposeEntry() {
 	if s.hasOpenEntry() {
-		s.leader.sealedCount++
+		s.leader.sealedCount, s.leader.sealTime = s.leader.sealedCount+1, s.host.GetElapsedMilli()
 		s.Propose(s.leader.evaluator.SealEntry())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -72,6 +73,8 @@ func (h *testHost) IsThrottled(*consensus.Group) bool    { return h.isThrottled 
 func (h *testHost) GetLogRoom() int64                    { return math.MaxInt64 }
 func (h *testHost) IsFull(*consensus.Group) bool         { return h.isFull }
 func (h *testHost) RecordElection(bool)                  {}
+
+func (h *testHost) HasReserveFor(_ *consensus.Group, data []byte) bool { return !kv.HasEffects(data) }
 
 func (h *testHost) AppendLog(_ uint32, _ logstore.HardState, entries []*raftpb.Entry) {
 	if len(entries) > 0 {

@@ -184,6 +184,26 @@ func (s *Shard) mustWait() bool {
 	return s.leader.evaluator == nil || s.IsTransferring() || s.IsThrottled() || s.getTime() == 0
 }
 
+// canLogTimeForRead reports whether even a throttled leader can propose an entry without effects, which the read
+// of an expired record needs. It has one in flight, and proposes one per tick at most.
+func (s *Shard) canLogTimeForRead() bool {
+	l := s.leader
+	return l != nil && l.evaluator != nil && !s.IsTransferring() && s.getTime() != 0 && l.appliedCount == l.sealedCount &&
+		s.host.GetElapsedMilli()-l.sealTime >= consensus.TickInterval.Milliseconds() && s.host.HasReserveFor(&s.Group, nil)
+}
+
+func (s *Shard) restartWaitingReads() {
+	tasks, waitingTicks := s.waiting, s.waitingTicks
+	s.waiting, s.waitingTicks = nil, 0
+	for _, task := range tasks {
+		if task.IsWrite() {
+			s.waiting, s.waitingTicks = append(s.waiting, task), waitingTicks
+		} else {
+			s.startTask(task)
+		}
+	}
+}
+
 func (s *Shard) takeWaiting() []*Task {
 	tasks := s.waiting
 	s.waiting, s.waitingTicks = nil, 0
@@ -213,6 +233,11 @@ func (s *Shard) resumeWaiting() (resumed bool) {
 func (s *Shard) tickWaiting() {
 	if s.ResumeWaiting() || len(s.waiting) == 0 {
 		return
+	}
+	if s.canLogTimeForRead() {
+		if s.restartWaitingReads(); len(s.waiting) == 0 {
+			return
+		}
 	}
 	if s.waitingTicks++; s.waitingTicks <= maxWaitingTicks {
 		return
@@ -317,7 +342,7 @@ func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
 			task.readSequence = s.RequestConfirmation()
 		}
 		s.leader.unconfirmed.Push(task)
-	case s.mustWait():
+	case s.mustWait() && !s.canLogTimeForRead():
 		s.waiting = append(s.waiting, task)
 	default:
 		s.evaluateTask(task)
