@@ -29,3 +29,8 @@ a new client waits, unless it has the cluster ID. A running client is not affect
 ## Tests
 
 `TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints` and `TestCommands_UseNoStrayEndpointWhileTheirClusterIsDown`.
+
+## Regressions of the first version
+
+The commands' default endpoints name five local nodes, so a single local server had one of five and was refused. The commands now drop the default endpoints that refuse a connection.
+`node add` was refused when its new nodes were half of the endpoints, and now leaves them out. Other callers still count an empty node, because it may be the intended cluster's only endpoint.

@@ -66,6 +66,9 @@ func (f *clientFlags) getDialer() (rpc.Dialer, error) {
 }
 
 func (f *clientFlags) getClientConfig() (client.Config, error) {
+	if strings.Join(f.endpoints, ",") == defaultEndpoints {
+		f.endpoints = selectListening(f.endpoints)
+	}
 	config := client.Config{Endpoints: f.getEndpoints(), ClusterName: f.clusterName}
 	var err error
 	if f.clusterID != "" {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -35,6 +36,14 @@ interrupting a command only stops its progress output, and repeating it resumes 
 		Short: "Add empty, running nodes and rebalance, or cancel the drain of known ones",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, addresses []string) error {
+			config, err := flags.getClientConfig()
+			if err != nil {
+				return err
+			}
+			// The new nodes belong to no cluster yet, and must not count against the majority of the endpoints.
+			if others := slices.DeleteFunc(config.Endpoints, func(endpoint string) bool { return slices.Contains(addresses, endpoint) }); len(others) > 0 {
+				flags.endpoints = others
+			}
 			return changeFleet(command, flags, !noWait, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 				return admin.AddNodes(ctx, &adminv1.AddNodesRequest{ClientAddresses: addresses})
 			}, nil)
