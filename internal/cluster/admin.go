@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,14 +96,14 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 		if stored, err = s.loadPlan(ctx); err != nil {
 			return nil, err
 		}
-		plan := stored.plan.CloneVT()
+		plan := cmp.Or(proposeAnnouncedAddresses(stored.plan, s.metadata.node.LoadTopology()), stored.plan.CloneVT())
 		if err := edit(plan); err != nil {
 			return nil, convertRefusal(err)
 		}
 		if plan.EqualVT(stored.plan) {
 			return plan, nil
 		}
-		plan.Topology.Version++
+		plan.Topology.Version = stored.plan.Topology.Version + 1
 		if _, err = s.metadata.storePlan(ctx, plan, stored.version); err == nil {
 			s.requestRound()
 			return plan, nil

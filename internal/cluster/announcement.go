@@ -58,7 +58,8 @@ func knowsMetadataLeader(nodeStatus *nodev1.NodeStatus) bool {
 	})
 }
 
-// proposeAnnouncedAddresses returns plan with the addresses that were announced to the node with the topology local, or nil if there are none.
+// proposeAnnouncedAddresses returns the next version of plan with the addresses that were announced to the node with the
+// topology local, or nil if there are none. It must precede every other change, whose version would replace them.
 func proposeAnnouncedAddresses(plan *adminv1.Plan, local *nodev1.Topology) *adminv1.Plan {
 	if local.GetVersion() != plan.Topology.Version {
 		return nil
