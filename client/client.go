@@ -12,6 +12,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -46,7 +47,11 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	ctx, cancel := clock.WithDefaultTimeout(ctx, router.MinSessionLifetime)
 	defer cancel()
 	dialer := config.getDialer()
-	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
+	finder := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}
+	if config.DialContext == nil {
+		finder.LookupHost = net.DefaultResolver.LookupHost
+	}
+	routing, err := finder.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

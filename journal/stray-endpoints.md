@@ -19,18 +19,21 @@ beside one good endpoint then stopped the client.
 
 ## What remains
 
-A cluster that lists the other's addresses, as one whose dead nodes were never removed, gets their votes while they are silent. So the cluster ID is still the only complete check.
+A cluster that lists the other's addresses gets their votes while they are silent, unless its controller has met the other cluster there. So the cluster ID is still the only complete check.
 
 ## Cost
 
-Endpoints that are not the nodes' registered addresses, such as aliases, load balancers and removed nodes, count only while they answer. If half of the endpoints are such and are down,
+Endpoints that are not the nodes' registered addresses, such as load balancers, removed nodes and empty ones, count only while they answer. If half of the endpoints are such and are down,
 a new client waits, unless it has the cluster ID. A running client is not affected.
 
 ## Tests
 
 `TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints` and `TestCommands_UseNoStrayEndpointWhileTheirClusterIsDown`.
 
-## Regressions of the first version
+## Faults of the first version
+
+A second check by a model found that endpoints with host names were refused after one kill, if the nodes advertised IP addresses. Names are now resolved and compared before a refusal. It also found a refusal after `recover` and
+`node remove`, so the address of a lost node now counts for neither side. And it selected the wrong cluster through [reused addresses](reused-addresses.md), which now count against a cluster.
 
 The commands' default endpoints name five local nodes, so a single local server had one of five and was refused. The commands now drop the default endpoints that refuse a connection.
 `node add` was refused when its new nodes were half of the endpoints, and now leaves them out. Other callers still count an empty node, because it may be the intended cluster's only endpoint.

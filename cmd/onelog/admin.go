@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -60,7 +61,7 @@ func connectAdmin(command *cobra.Command, flags *clientFlags) (*cluster.Client, 
 	if err != nil {
 		return nil, err
 	}
-	admin, err := cluster.ConnectExpecting(command.Context(), dialer.Dial, config.Endpoints, config.ClusterID)
+	admin, err := cluster.ConnectExpecting(command.Context(), dialer.Dial, config.Endpoints, config.ClusterID, net.DefaultResolver.LookupHost)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

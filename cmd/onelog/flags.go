@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -88,7 +89,7 @@ func (f *clientFlags) findCluster(ctx context.Context) (*onelogv1.Routing, error
 		return nil, err
 	}
 	dialer := rpc.Dialer{Network: network.TCP{}, TLS: config.TLS}
-	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
+	routing, err := discovery.Finder{Dial: dialer.Dial, LookupHost: net.DefaultResolver.LookupHost, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

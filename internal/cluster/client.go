@@ -14,6 +14,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -37,19 +38,19 @@ type Client struct {
 // Connect returns a client of the cluster that most of the endpoints belong to. The
 // caller closes it.
 func Connect(ctx context.Context, dial DialFunc, endpoints []string) (*Client, error) {
-	return ConnectExpecting(ctx, dial, endpoints, 0)
+	return ConnectExpecting(ctx, dial, endpoints, 0, nil)
 }
 
-// ConnectExpecting is Connect, except that one endpoint suffices for the cluster with expectedID.
-func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, expectedID uint64) (*Client, error) {
+// ConnectExpecting is Connect, except that one endpoint suffices for the cluster with expectedID. lookupHost may be nil.
+func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, expectedID uint64, lookupHost discovery.LookupFunc) (*Client, error) {
 	connections := NewConnections(dial)
 	var topology *nodev1.Topology
 	if err := Retry(ctx, func() (err error) {
-		var majorityError error
-		if topology, majorityError, err = fetchNewestTopology(ctx, connections, endpoints); err != nil || topology.ClusterId == expectedID {
+		var census discovery.Census
+		if topology, census, err = fetchNewestTopology(ctx, connections, endpoints); err != nil || topology.ClusterId == expectedID {
 			return err
 		}
-		return majorityError
+		return census.CheckMajority(ctx, lookupHost)
 	}); err != nil {
 		connections.Close()
 		return nil, err

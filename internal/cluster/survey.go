@@ -25,10 +25,10 @@ func FetchTopology(ctx context.Context, connections *Connections, endpoints []st
 	return topology, err
 }
 
-// fetchNewestTopology also returns the result of discovery.CheckMajority.
-func fetchNewestTopology(ctx context.Context, connections *Connections, endpoints []string) (_ *nodev1.Topology, majorityError, _ error) {
+// fetchNewestTopology also counts the endpoints.
+func fetchNewestTopology(ctx context.Context, connections *Connections, endpoints []string) (_ *nodev1.Topology, census discovery.Census, _ error) {
 	if len(endpoints) == 0 {
-		return nil, nil, retry.MarkPermanent(errors.New("no endpoints are configured"))
+		return nil, census, retry.MarkPermanent(errors.New("no endpoints are configured"))
 	}
 	topologies, failures := make([]*nodev1.Topology, len(endpoints)), make([]error, len(endpoints))
 	contexts, cancels := make([]context.Context, len(endpoints)), make([]context.CancelFunc, len(endpoints))
@@ -65,24 +65,34 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 		switch {
 		case topology == nil:
 		case newest >= 0 && topology.ClusterId != topologies[newest].ClusterId:
-			return nil, nil, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
+			return nil, census, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
 		case newest < 0 || topology.Version > topologies[newest].Version:
 			newest = index
 		}
 	}
 	if newest < 0 {
-		return nil, nil, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
+		return nil, census, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
 	}
-	topology, candidateCount := topologies[newest], len(endpoints)
-	var unknown []string
+	topology := topologies[newest]
+	census = discovery.Census{ClusterName: topology.ClusterName, ClusterID: topology.ClusterId, LostAddresses: topology.LostAddresses}
 	for index, endpoint := range endpoints {
-		if err := failures[index]; retry.IsPermanent(err) && !errors.Is(err, errNotJoined) {
-			candidateCount--
-		} else if err != nil && !slices.ContainsFunc(topology.Nodes, func(node *nodev1.NodeDescriptor) bool { return node.ClientAddress == endpoint }) {
-			unknown = append(unknown, endpoint)
+		if err := failures[index]; err == nil {
+			census.AnswerCount++
+		} else if !retry.IsPermanent(err) || errors.Is(err, errNotJoined) {
+			census.SilentEndpoints = append(census.SilentEndpoints, endpoint)
 		}
 	}
-	return topology, discovery.CheckMajority(candidateCount, unknown, topology.ClusterName, topology.ClusterId), nil
+	for _, descriptor := range topology.Nodes {
+		if !slices.Contains(topology.LostStoreIds, descriptor.StoreId) {
+			census.NodeAddresses = append(census.NodeAddresses, descriptor.ClientAddress)
+		} else {
+			census.LostAddresses = append(slices.Clip(census.LostAddresses), descriptor.ClientAddress)
+		}
+		if descriptor.IsAddressReused {
+			census.ReusedAddresses = append(census.ReusedAddresses, descriptor.ClientAddress)
+		}
+	}
+	return topology, census, nil
 }
 
 // Survey is the state that all nodes report at about one time.

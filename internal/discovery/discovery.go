@@ -34,6 +34,8 @@ var ErrDifferentClusters = errors.New("the endpoints belong to different cluster
 // Finder fetches the routing of a cluster.
 type Finder struct {
 	Dial func(address string) (*grpc.ClientConn, error)
+	// LookupHost is nil unless Dial uses the system's host names: see Census.CheckMajority.
+	LookupHost LookupFunc
 	// ClusterName and ClusterID, where set, exclude the nodes of other clusters.
 	ClusterName string
 	ClusterID   uint64
@@ -79,8 +81,8 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 				return nil, err
 			}
 		}
-		isComplete, candidateCount := true, len(endpoints)
-		var unknown []string
+		isComplete := true
+		var census Census
 		for index, endpoint := range endpoints {
 			answer := waitForAnswer(answers[index], f.getAnswerDeadline(ctx, startTime, routing, endpoint))
 			if answer != nil && answer.ClusterId != routing.ClusterId {
@@ -94,10 +96,10 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 					routing = newer
 				}
 			}
-			if isComplete = isComplete && answer != nil; isUnusable[index].Load() {
-				candidateCount--
-			} else if answer == nil && !listsAddress(routing, endpoint) && f.ClusterID == 0 {
-				unknown = append(unknown, endpoint)
+			if isComplete = isComplete && answer != nil; answer != nil {
+				census.AnswerCount++
+			} else if !isUnusable[index].Load() {
+				census.SilentEndpoints = append(census.SilentEndpoints, endpoint)
 			}
 		}
 		if err := ctx.Err(); err != nil {
@@ -105,7 +107,7 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 		}
 		// After a longer round this process may have been paused, and a missing answer says nothing about its endpoint.
 		if isComplete || time.Since(startTime) <= unlistedTimeout+hedgeDelay {
-			if err := CheckMajority(candidateCount, unknown, routing.ClusterName, routing.ClusterId); err != nil {
+			if err := f.checkMajority(ctx, census, routing); err != nil {
 				return nil, err
 			}
 			return routing, nil
@@ -113,11 +115,24 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 	}
 }
 
+// checkMajority adds routing to a census of the endpoints, unless the caller has named the cluster by its ID.
+func (f Finder) checkMajority(ctx context.Context, census Census, routing *onelogv1.Routing) error {
+	if f.ClusterID != 0 {
+		return nil
+	}
+	census.ClusterName, census.ClusterID = routing.ClusterName, routing.ClusterId
+	census.LostAddresses, census.ReusedAddresses = routing.LostAddresses, routing.ReusedAddresses
+	for _, node := range routing.Nodes {
+		census.NodeAddresses = append(census.NodeAddresses, node.ClientAddress)
+	}
+	return census.CheckMajority(ctx, f.LookupHost)
+}
+
 // getAnswerDeadline is early for the address of one of routing's nodes, because its
 // silence usually is that node's failure. It leaves the caller half of its time.
 func (f Finder) getAnswerDeadline(ctx context.Context, startTime time.Time, routing *onelogv1.Routing, endpoint string) time.Time {
 	timeout := unlistedTimeout
-	if f.ClusterID != 0 || listsAddress(routing, endpoint) {
+	if f.ClusterID != 0 || listsAddress(routing, endpoint) && !slices.Contains(routing.ReusedAddresses, endpoint) {
 		timeout = hedgeDelay
 	}
 	if deadline, found := ctx.Deadline(); found {

@@ -1,11 +1,14 @@
 package discovery_test
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
@@ -23,4 +26,20 @@ func TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints(t *testing.T) {
 		_, err = finder.FindCluster(t.Context(), endpoints)
 		require.NoError(t, err)
 	})
+}
+
+func TestCheckMajority_CountsASilentEndpointByWhatTheClusterKnowsOfIt(t *testing.T) {
+	lookupHost := func(_ context.Context, host string) ([]string, error) {
+		return []string{strings.Replace(host, "alias", "10.0.0.", 1)}, nil
+	}
+	for endpoints, isExpected := range map[string]bool{
+		"10.0.0.1:1": true, "alias1:1": true, "alias1:2": false, "10.0.0.9:1": false, "10.0.0.1:1 10.0.0.9:1": true,
+		"10.0.0.2:1": false, "alias2:1": false, "10.0.0.3:1": true, "alias3:1": true, "10.0.0.3:1 10.0.0.9:1": false,
+	} {
+		err := discovery.Census{
+			AnswerCount: 1, SilentEndpoints: strings.Fields(endpoints),
+			NodeAddresses: []string{"10.0.0.1:1", "10.0.0.2:1"}, ReusedAddresses: []string{"10.0.0.2:1"}, LostAddresses: []string{"10.0.0.3:1"},
+		}.CheckMajority(t.Context(), lookupHost)
+		require.Equal(t, isExpected, err == nil, "%s: %v", endpoints, err)
+	}
 }

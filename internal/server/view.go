@@ -82,10 +82,18 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
 	isLost := make(map[uint32]bool)
 	for _, descriptor := range topology.Nodes {
+		if descriptor.IsAddressReused {
+			routing.ReusedAddresses = append(routing.ReusedAddresses, descriptor.ClientAddress)
+		}
 		if isLost[descriptor.Id] = slices.Contains(topology.LostStoreIds, descriptor.StoreId); !isLost[descriptor.Id] {
 			routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
 		} else {
 			routing.LostAddresses = append(routing.LostAddresses, descriptor.ClientAddress)
+		}
+	}
+	for _, address := range topology.LostAddresses {
+		if !slices.ContainsFunc(topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool { return descriptor.ClientAddress == address }) {
+			routing.LostAddresses = append(routing.LostAddresses, address)
 		}
 	}
 	for _, placement := range topology.Shards[1:] {

@@ -25,7 +25,7 @@ var identityMutations = []mutation{
 	},
 	{
 		name:         "minority_of_endpoints_selects_cluster",
-		replacements: []replacement{{"internal/discovery/majority.go", "2*len(unknown) < endpointCount", "2*len(unknown) <= endpointCount"}},
+		replacements: []replacement{{"internal/discovery/majority.go", "knownCount > len(unknown)", "knownCount >= len(unknown)"}},
 		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
 	},
 	{
