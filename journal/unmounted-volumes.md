@@ -28,6 +28,8 @@ A file that provisioning writes on the volume was not built, because every repla
 A wrong guess was that recording the location within one poll is soon enough. A node that was moved to a volume and damaged a second later was not rebuilt.
 `status --check` now fails until the location is recorded.
 
+A second check by a model found that `recover` still took such nodes for lost without being told, and fenced their intact stores. It now requires them in `--lost-nodes`, as it does stopped ones.
+
 ## What remains
 
 Another empty volume at the same location, or a data directory that is renamed away, gives the same observations as a replaced disk. No rule can rebuild one and refuse the other.

@@ -12,11 +12,11 @@ import (
 )
 
 // listLostStores returns the stores of the lost nodes, and those that were found
-// damaged or replaced, because a copy of them may exist.
+// damaged or replaced, because a copy of them may exist. A volume that may only be unmounted is not replaced.
 func listLostStores(survey *cluster.Survey, lostNodeIDs []uint32) (storeIDs []uint64) {
 	for _, descriptor := range survey.Topology.Nodes {
 		status, isLost := survey.Statuses[descriptor.Id], slices.Contains(lostNodeIDs, descriptor.Id)
-		if status != nil && status.State != nodev1.NodeStatus_STATE_STARTING {
+		if status != nil && status.State != nodev1.NodeStatus_STATE_STARTING && planner.CheckReplacement(descriptor, status) == nil {
 			// An empty node with the descriptor's store ID is about to create that store.
 			isLost = status.State == nodev1.NodeStatus_STATE_DAMAGED || status.Node.GetStoreId() != descriptor.StoreId
 		}

@@ -295,6 +295,11 @@ func checkNodesAreLost(survey *cluster.Survey, shardID uint32, lostNodeIDs []uin
 		nodeIDs = append(nodeIDs, member.NodeId)
 	}
 	for _, nodeID := range nodeIDs {
+		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor != nil && !slices.Contains(lostNodeIDs, nodeID) {
+			if err := planner.CheckReplacement(descriptor, survey.Statuses[nodeID]); err != nil {
+				return fmt.Errorf("shard %d has no majority, and the store of its node %d %w, and is not named as lost: %w", shardID, nodeID, errNodeNotRunning, err)
+			}
+		}
 		mayReturn := survey.Failures[nodeID] != nil || survey.Statuses[nodeID].GetState() == nodev1.NodeStatus_STATE_STARTING
 		if mayReturn && !slices.Contains(lostNodeIDs, nodeID) {
 			return fmt.Errorf("shard %d has no majority, and its node %d %w: start that node, or name it as lost", shardID, nodeID, errNodeNotRunning)

@@ -57,6 +57,7 @@ func TestUnmountedVolumes_InARollingRestartLoseNoWrite(t *testing.T) {
 		c.restartUnmounted(3)
 		c.RequireSuccess("put", "key", "value")
 		c.restartUnmounted(2)
+		c.RequireTimeout("a volume may not be mounted", "recover", "--accept-data-loss")
 		c.applyToNodes(c.Kill, nodeIDs...)
 		for _, nodeID := range nodeIDs {
 			require.NoError(c.t, os.Remove(c.GetDataDirectory(nodeID)+".unmounted"))
