@@ -64,7 +64,7 @@ func TestCallLeader_AsksTheEndpointsWhenAllKnownNodesHaveLeft(t *testing.T) {
 		previous, next := s.nodes[0], s.nodes[1]
 		_, err := cluster.Initialize(s.ctx, cluster.InitOptions{Addresses: s.getEndpoints()[:1], ShardCount: options.shardCount, ReplicaCount: 1, Dial: s.adminDialer.Dial})
 		require.NoError(s.t, err)
-		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous.requireStatus().ClusterId)
+		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous.requireStatus().ClusterId, nil)
 		require.NoError(s.t, err)
 		defer exporter.Close()
 		operator := cluster.NewClient(cluster.NewConnections(s.adminDialer.Dial), exporter.GetTopology())
