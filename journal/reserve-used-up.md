@@ -6,6 +6,7 @@
 |---|---|---|
 | After deletes with idempotency keys, all deletes were refused for good | Each stores a record for 24 hours, which a declined one fills with the value. They took the whole reserve, so no rewrite fitted | Once every live majority has a voter that has used half of the base, a write with an idempotency key gets `disk_full`. Other deletes go on |
 | One dead node stopped the deletes of three others | The repair copied its replicas into their reserves, and retried four times a second | A node receives no new replica that would take half of the base, and waits 10 s after such an attempt |
+| On disks of 48 MiB, plain deletes left a node without space for good, in 3 of 6 runs | Each flush adds a state key, which nothing counts. A shard was rewritten only after flushes of a quarter of its size, and a quarter of all shards exceeds the reserve | Once half of the base is used, 1% suffices. No node got stuck in 8 runs |
 | An empty database kept 110 MiB of tables | A flush looked up every 128th deleted key, and each account had 32 keys, of which one was large | The hash of the key selects the sample, whose share follows from the shard's size |
 
 **The sample.** Space matters once a fifth of a shard is dead. Records have at most 1 MiB, so one lookup in every `size / 40 MiB` deleted keys is expected to find 8 such records even in the worst case. Charging each tombstone
@@ -14,9 +15,11 @@ the mean record size was rejected: it needs the properties of every table at eac
 **Rejected.** Refusing keyed deletes as soon as puts are refused would stop those of large records, which free more than they store, and every conditional delete over HTTP. The stricter threshold for new
 replicas would keep a rebuilt node from ever getting as full as its peers.
 
+Pausing a node's appends while a rewrite is pending was built first, and still left a node stuck in 4 of 15 runs. A trace showed that no rewrite was pending until none fitted.
+
 **What remains.** An excluded replica stages its snapshot beside its tables, so one of more than about 1 GiB waits until the shard shrinks, the disk grows, or the replica is moved. Dropping its tables first
 would remove a copy while it still counts as a voter. The controller still chooses nodes without their free space, so a move to a full node waits for space. Another program can still take the reserve.
 
 **Cost.** In a shard below 80 MiB, a flush looks up every deleted key. In one of 4 GB it looks up 1% of them.
 
-**Tests.** The two `TestFullDisks_KeepTheReserve` tests, and `TestFlush_ReclaimsOneLargeRecordAmongEvery32DeletedOnes`.
+**Tests.** The two `TestFullDisks_KeepTheReserve` tests, `TestSetOutOfSpace_FreesOverwrittenBytesBelowAQuarterOfAShard` and `TestFlush_ReclaimsOneLargeRecordAmongEvery32DeletedOnes`.

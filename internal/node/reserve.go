@@ -136,6 +136,7 @@ func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
 	s.log.LimitAppends(sample.getAppendLimit())
 	next := sample.buildReport(previous.flags)
 	s.engine.SetShortOfSpace(next.isLow() || s.log.LacksSpace())
+	s.engine.SetOutOfSpace(next.flags&transport.FlagOutOfSpace != 0)
 	return next, nil
 }
 

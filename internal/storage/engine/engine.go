@@ -76,8 +76,8 @@ type Engine struct {
 	ingestLock     chan struct{}
 	stagingCount   atomic.Uint64
 	corruptionOnce sync.Once
-	// isShortOfSpace is the last argument of SetShortOfSpace.
-	isShortOfSpace atomic.Bool
+	// These are the last arguments of SetShortOfSpace and SetOutOfSpace.
+	isShortOfSpace, isOutOfSpace atomic.Bool
 	// shards is in key order. It is replaced under mutex, never modified.
 	shards         atomic.Pointer[[]*shard]
 	hashSeed       maphash.Seed

@@ -43,7 +43,7 @@ func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (b
 	if err != nil {
 		return false, err
 	}
-	if unmergedBytes > storedBytes/unmergedDivisor {
+	if unmergedBytes > storedBytes/unmergedDivisor || e.isOutOfSpace.Load() && unmergedBytes > storedBytes/outOfSpaceDivisor {
 		return true, nil
 	}
 	percent := e.tuning.ExpiredPercent

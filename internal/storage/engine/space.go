@@ -12,6 +12,8 @@ const (
 	// While space is short, a shard is rewritten once its flushes since the last rewrite reach
 	// 1/unmergedDivisor of its size. Those may have overwritten as many bytes, which nothing counts.
 	unmergedDivisor = 4
+	// outOfSpaceDivisor replaces it before those bytes, summed over all shards, leave no space for a rewrite.
+	outOfSpaceDivisor = 100
 	// maxReplacementGrowth lets a snapshot of unchanged records replace tables that are packed differently.
 	maxReplacementGrowth = 16 << 10
 )
@@ -20,6 +22,15 @@ const (
 // pauses. When the shortage begins, every shard becomes a candidate for a rewrite.
 func (e *Engine) SetShortOfSpace(isShort bool) {
 	if wasShort := e.isShortOfSpace.Swap(isShort); isShort && !wasShort {
+		for _, shard := range *e.shards.Load() {
+			e.scheduler.addExpiryCandidate(shard)
+		}
+	}
+}
+
+// SetOutOfSpace lowers the flushed bytes at which a shard that is short of space is rewritten.
+func (e *Engine) SetOutOfSpace(isOut bool) {
+	if wasOut := e.isOutOfSpace.Swap(isOut); isOut && !wasOut {
 		for _, shard := range *e.shards.Load() {
 			e.scheduler.addExpiryCandidate(shard)
 		}
