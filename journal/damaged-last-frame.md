@@ -27,6 +27,9 @@ with this replica, a voter that has lost no frame or has itself completed such a
 **Rejected.** Treating a certain loss as corruption erases a store for one frame, and leaves a single replica without an exit. Correcting the bit is wrong for one torn frame in 2,000 of 256 KiB.
 As a mere classification, that error only asks for an operator.
 
+**Wrong guesses.** The first version gave the loss to every replica of the node, also to those that `recover` had just created, which then waited for each other. It also recognized a damaged header
+only by its salt. A second check found both. That check proposed to take a frame with sectors of zeros for torn. A zeroed sector is ordinary damage too, and a reused segment has no zeros, so the cost below stays.
+
 **What remains.** After a reboot, damage of several bits to the last frame leaves the same bytes as a write that the power loss tore before its sync. No rule can accept one and refuse the
 other, unless every acknowledgement waits for a second sync. If that happens on every node that has the write, and all voters answer, the write is lost with only a warning in the log. The window is short,
 because any later frame makes the damage corruption. A disk that loses the frame's first sector without a trace is an old disk.
@@ -34,4 +37,4 @@ because any later frame makes the damage corruption. A disk that loses the frame
 **Cost.** After a reboot with torn frames on two of a shard's nodes, the shard needs all five voters, or `trust-disks`, where four sufficed. A directory that is restored from a copy of its
 running process's boot counts as a certain loss. The control file and the answer each use a field that earlier releases ignore, so those still count every answer.
 
-**Tests.** `TestDamagedLastFrames_OfTwoHoldersLoseNoWrite`, the `TestDamagedLastFrame_` tests and `TestTailLoss_IsReportedUntilItIsCleared`.
+**Tests.** `TestDamagedLastFrames_OfTwoHoldersLoseNoWrite`, the `TestDamagedLastFrame_` tests, `TestRecover_ServesFromSurvivorsWithDamagedLastFrames` and `TestTailLoss_IsReportedUntilItIsCleared`.

@@ -79,7 +79,8 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 	hosted, err := w.addReplica(shard, next, w.resetLog(shard, next, hardState))
 	if err == nil {
 		if hosted.evidence.isCreated = isCreated; isCreated {
-			hosted.SetTailLoss(w.store.log.GetTailLoss())
+			// The tables name a replica before any frame does, so no lost frame was of this one.
+			hosted.SetTailLoss(logstore.TailLossNone)
 		} else if isSameReplica {
 			hosted.InheritEvidence(&previous.Group)
 		}

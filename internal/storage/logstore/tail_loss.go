@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 
@@ -49,7 +50,8 @@ func classifyInvalidFrame(data []byte, salt, number uint64, offset int64) TailLo
 			return TailLossCertain
 		}
 	}
-	if hasFrameSalt(data[offset:], salt) {
+	// The frames of a file's earlier use have another salt and lower numbers.
+	if hasFrameSalt(data[offset:], salt) || binary.LittleEndian.Uint64(data[offset+8:]) == number {
 		return TailLossPossible
 	}
 	return TailLossNone

@@ -22,6 +22,7 @@ func TestTailLoss_IsReportedUntilItIsCleared(t *testing.T) {
 		"one bit of the salt":      {bits: []int64{3}, expected: TailLossCertain},
 		"one bit of the size":      {bits: []int64{8*16 + 1}, expected: TailLossCertain},
 		"two payload bits":         {bits: []int64{payloadBit, payloadBit + 9}, expected: TailLossPossible},
+		"two bits of the salt":     {bits: []int64{3, 4}, expected: TailLossPossible},
 		"two header bits":          {bits: []int64{8 * 8, 8 * 20}, expected: TailLossPossible},
 		"a frame that was synced":  {bits: []int64{3, 4}, position: 2, expected: TailLossCertain},
 		"a frame before its reply": {bits: []int64{payloadBit}, position: 1, expected: TailLossNone},

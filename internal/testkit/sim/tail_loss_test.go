@@ -114,3 +114,26 @@ func TestDamagedLastFrame_OfTheOnlyReplicaNeedsAnOperator(t *testing.T) {
 		})
 	}
 }
+
+func TestRecover_ServesFromSurvivorsWithDamagedLastFrames(t *testing.T) {
+	for _, survivorCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(survivorCount), func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+				key, earlierKey := s.getKey(testedShard, "key"), s.getKey(testedShard, "earlier")
+				survivors, lost := s.nodes[:survivorCount], s.nodes[survivorCount:]
+				s.applyRequest(newPut(earlierKey, "earlier"))
+				s.damageLastFrames(key, simdisk.ProcessCrash, 1, s.nodes[:3], survivors)
+				s.loseMajority(lost...)
+				for _, machine := range survivors {
+					s.monitor.allowDamage(machine)
+					machine.startProcess()
+				}
+				time.Sleep(5 * time.Second)
+				_, err := s.recoverWithOptions(newRecoveryOptions(lost...))
+				require.NoError(s.t, err)
+				require.Equal(s.t, "earlier", s.readValue(earlierKey))
+				s.startNodes()
+			})
+		})
+	}
+}
