@@ -174,7 +174,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 	recovery := &Recovery{Shards: []ShardRecovery{}, survey: sources, backup: options.Backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
-		if hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded) {
+		if hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded) && !sources.hasNewerFencedLog(shardID) {
 			continue
 		}
 		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
@@ -206,7 +206,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		// The time covers a shard whose memberships have all been lost. In microseconds it outruns the gaps of earlier recoveries.
 		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().UnixMicro())))
 		if shardID != keyspace.MetadataShard {
-			shard.membership.Origin = &nodev1.RecoveryOrigin{MembershipVersion: shard.source.getHistoryVersion(), Index: shard.Index}
+			shard.membership.Origin = shard.source.newOrigin(survey.Topology)
 			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
 		}
 		recovery.Shards = append(recovery.Shards, shard)

@@ -17,7 +17,8 @@ import (
 // candidate is a copy of a shard from which it can be recovered.
 type candidate struct {
 	planner.Replica
-	address string
+	position historyPosition
+	address  string
 	// isFenced is set for the replica of a store that an earlier recovery has excluded.
 	isFenced bool
 	// isBackup is set for a file of the backup, which has no node.
@@ -26,24 +27,47 @@ type candidate struct {
 	sizeBytes uint64
 }
 
-func newCandidate(descriptor *nodev1.NodeDescriptor, nodeStatus *nodev1.NodeStatus, replica *nodev1.ReplicaStatus) candidate {
-	// The memtables lack the entries that are not applied yet, and the log has all that are not flushed.
-	sizeBytes := nodeStatus.LargestShardBytes + max(replica.MemtableBytes, replica.UnflushedBytes)
-	return candidate{Replica: planner.Replica{NodeID: descriptor.Id, Status: replica}, address: descriptor.ClientAddress, isFenced: nodeStatus.IsFenced, sizeBytes: sizeBytes}
+// historyPosition orders the copies of a shard by the writes that they hold.
+type historyPosition struct {
+	// A recovery raises membershipVersion by planner.RecoveryGap, and terms are comparable only between two recoveries.
+	membershipVersion, term, index uint64
 }
 
-// getHistoryVersion returns the version of a membership under which the log's last entry was written.
-// A recovery raises that version by planner.RecoveryGap, and terms are comparable only between two recoveries.
-func (c candidate) getHistoryVersion() uint64 {
-	membership := c.Status.Membership
-	if membership == nil {
-		// The replica is not loaded. A recovery raises replica IDs as it raises versions.
-		return c.Status.ReplicaId
-	} else if origin := membership.GetOrigin(); origin != nil && origin.Index == c.Status.LastIndex {
-		// The recovered membership has added nothing to this copy, so a later state of its source may replace it.
-		return origin.MembershipVersion
+func newCandidate(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, nodeStatus *nodev1.NodeStatus, replica *nodev1.ReplicaStatus) candidate {
+	return candidate{
+		Replica: planner.Replica{NodeID: descriptor.Id, Status: replica}, position: getHistoryPosition(topology, replica),
+		address: descriptor.ClientAddress, isFenced: nodeStatus.IsFenced,
+		// The memtables lack the entries that are not applied yet, and the log has all that are not flushed.
+		sizeBytes: nodeStatus.LargestShardBytes + max(replica.MemtableBytes, replica.UnflushedBytes),
 	}
-	return membership.GetVersion()
+}
+
+// getHistoryPosition ranks a recovered replica without a write of its own as its source, so that a later state of that source replaces it.
+func getHistoryPosition(topology *nodev1.Topology, replica *nodev1.ReplicaStatus) historyPosition {
+	switch membership, origin := replica.Membership, replica.Membership.GetOrigin(); {
+	case membership == nil:
+		// The replica is not loaded. A recovery raises replica IDs as it raises versions.
+		return historyPosition{replica.ReplicaId, replica.LastTerm, replica.LastIndex}
+	case origin != nil && (origin.Index == replica.LastIndex || hasRefusedAllWrites(topology, replica)):
+		return historyPosition{origin.MembershipVersion, origin.HistoryTerm, origin.HistoryIndex}
+	default:
+		return historyPosition{membership.Version, replica.LastTerm, replica.LastIndex}
+	}
+}
+
+// hasRefusedAllWrites reports whether a recovered replica's log ends before its shard had a quorum for writes. Only a
+// change of the replica count lowers that quorum. One unapplied entry cannot be both a further voter and a write.
+func hasRefusedAllWrites(topology *nodev1.Topology, replica *nodev1.ReplicaStatus) bool {
+	return !replica.Membership.HasWriteQuorum(int(replica.Membership.Origin.ReplicaCount)) &&
+		replica.Membership.Origin.ReplicaCountRevision == topology.ReplicaCountRevision && replica.LastIndex <= replica.AppliedIndex+1
+}
+
+// newOrigin describes a copy of the candidate.
+func (c candidate) newOrigin(topology *nodev1.Topology) *nodev1.RecoveryOrigin {
+	return &nodev1.RecoveryOrigin{
+		Index: c.Status.LastIndex, ReplicaCountRevision: topology.ReplicaCountRevision, ReplicaCount: uint32(topology.GetEffectiveReplicaCount(c.Status.ShardId)),
+		MembershipVersion: c.position.membershipVersion, HistoryTerm: c.position.term, HistoryIndex: c.position.index,
+	}
 }
 
 // chooseCandidate returns the candidate that Raft would elect: the one whose last entry has the highest term,
@@ -52,16 +76,16 @@ func (c candidate) getHistoryVersion() uint64 {
 func chooseCandidate(candidates []candidate, omitsDamaged bool) (chosen candidate, found bool) {
 	var newestVersion uint64
 	for _, c := range candidates {
-		newestVersion = max(newestVersion, c.getHistoryVersion())
+		newestVersion = max(newestVersion, c.position.membershipVersion)
 	}
 	current := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool {
-		return planner.IsSuperseded(c.getHistoryVersion(), newestVersion) || omitsDamaged && c.Status.Damage != ""
+		return planner.IsSuperseded(c.position.membershipVersion, newestVersion) || omitsDamaged && c.Status.Damage != ""
 	})
 	if len(current) == 0 {
 		return candidate{}, false
 	}
 	return slices.MaxFunc(current, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.Status.LastTerm, b.Status.LastTerm), cmp.Compare(a.Status.LastIndex, b.Status.LastIndex),
+		return cmp.Or(cmp.Compare(a.position.term, b.position.term), cmp.Compare(a.position.index, b.position.index),
 			cmp.Compare(a.getPreference(), b.getPreference()), cmp.Compare(a.Status.Membership.GetVersion(), b.Status.Membership.GetVersion()))
 	}), true
 }
@@ -81,6 +105,7 @@ func (c candidate) getPreference() int {
 type backupSource struct {
 	directory Directory
 	manifest  *Manifest
+	topology  *nodev1.Topology
 	// isOfEarlierCluster is set if the cluster was restored from the backup, which began a new history.
 	isOfEarlierCluster bool
 	// verifiedFiles outlives one attempt to plan.
@@ -94,7 +119,7 @@ func loadBackupSource(topology *nodev1.Topology, options RecoveryOptions, verifi
 		return nil, err
 	}
 	digest, err := manifest.computeDigest()
-	return &backupSource{*options.Backup, manifest, bytes.Equal(digest, topology.Restore.GetManifestDigest()), verifiedFiles}, err
+	return &backupSource{*options.Backup, manifest, topology, bytes.Equal(digest, topology.Restore.GetManifestDigest()), verifiedFiles}, err
 }
 
 // readCandidate reads only the first chunk of a shard's file.
@@ -114,7 +139,8 @@ func (b *backupSource) readCandidate(ctx context.Context, shardID uint32) (candi
 	if b.isOfEarlierCluster || membership == nil {
 		membership = &nodev1.Membership{}
 	}
-	return candidate{Replica: planner.Replica{Status: &nodev1.ReplicaStatus{LastIndex: state.Index, LastTerm: state.Term, Membership: membership}}, isBackup: true}, nil
+	status := &nodev1.ReplicaStatus{ShardId: shardID, LastIndex: state.Index, AppliedIndex: state.Index, LastTerm: state.Term, Membership: membership}
+	return candidate{Replica: planner.Replica{Status: status}, position: getHistoryPosition(b.topology, status), isBackup: true}, nil
 }
 
 func (b *backupSource) verifyFile(ctx context.Context, shardID uint32) error {

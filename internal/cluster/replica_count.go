@@ -25,7 +25,10 @@ func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.Set
 		if err := options.Validate(nodeCount); err != nil {
 			return err
 		}
-		plan.Topology.ReplicaCount = request.ReplicaCount
+		if plan.Topology.ReplicaCount != request.ReplicaCount {
+			plan.Topology.ReplicaCount = request.ReplicaCount
+			plan.Topology.ReplicaCountRevision++
+		}
 		planner.Retarget(plan)
 		return nil
 	})

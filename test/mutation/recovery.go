@@ -11,8 +11,18 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "unused_copy_outranks_its_source",
-		replacements: []replacement{{"internal/backup/source.go", "return origin.MembershipVersion", "return membership.GetVersion()"}},
+		replacements: []replacement{{"internal/backup/source.go", "case origin != nil && (", "case origin != nil && false && ("}},
 		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
+	},
+	{
+		name:         "recovered_shard_with_writes_replaced",
+		replacements: []replacement{{"internal/backup/source.go", "replica.Membership.Origin.ReplicaCountRevision == topology.ReplicaCountRevision &&", ""}},
+		tests:        []testName{{"internal/backup", "TestGetHistoryPosition_IsThatOfTheSourceOnlyWithoutAPossibleWrite"}},
+	},
+	{
+		name:         "recovered_shard_without_writes_kept",
+		replacements: []replacement{{"internal/backup/recover.go", " && !sources.hasNewerFencedLog(shardID)", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardOnlyIfItHasTakenNoWrite/false")},
 	},
 	{
 		name:         "running_store_asks_no_node",

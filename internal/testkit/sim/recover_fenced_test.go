@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -128,4 +129,49 @@ func TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory(t *testing.T) {
 		require.ErrorContains(s.t, err, "set TMPDIR")
 		s.startNodes()
 	})
+}
+
+// The command is killed when it has installed the metadata group and the first data shard, which then elect leaders.
+func TestRecover_ReplacesARecoveredShardOnlyIfItHasTakenNoWrite(t *testing.T) {
+	for _, takesWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint(takesWrite), func(t *testing.T) {
+			options := newOptions().keepMarkers()
+			options.shardCount = 6
+			runIdleCluster(t, options, func(s *simulation) {
+				survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
+				s.applyOnAny(newPut(key, "old"), s.nodes...)
+				time.Sleep(time.Second)
+				s.crashNodes(simdisk.ProcessCrash, lost...)
+				s.monitor.allowRecovery(lost...)
+				ctx, kill := context.WithCancel(s.newAdminContext())
+				defer kill()
+				admin := s.requireAdminClient(s.adminDialer.Dial)
+				_, err := backup.Recover(ctx, admin, newRecoveryOptions(lost...), backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, func(int, int) {
+					if shards := admin.TakeSurvey(ctx).Shards; shards[0].Membership.Version > planner.RecoveryGap && shards[testedShard].Membership.Origin != nil {
+						kill()
+					}
+				})
+				require.Error(s.t, err)
+				s.requireLinearizableValue(key, "old", survivors...)
+				expected := "lost side"
+				if takesWrite {
+					expected = "recovered side"
+					s.setReplicaCount(2)
+					s.applyOnAny(newPut(key, expected), survivors...)
+					s.setReplicaCount(5)
+				}
+				s.crashNodes(simdisk.ProcessCrash, survivors...)
+				for _, machine := range lost {
+					machine.startProcess()
+				}
+				s.applyOnAny(newPut(key, "lost side"), lost...)
+				s.startNodes()
+				s.waitUntilFenced(rejoinLimit, lost...)
+				s.monitor.allowRecovery()
+				require.NoError(s.t, s.recoverShards(admin))
+				s.monitor.allowRecovery()
+				s.requireLinearizableValue(key, expected, s.nodes...)
+			})
+		})
+	}
 }

@@ -514,8 +514,10 @@ type Topology struct {
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
 	// The client addresses that the nodes of lost_store_ids had. They outlive the nodes' removal.
 	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Grows with each change of replica_count.
+	ReplicaCountRevision uint64 `protobuf:"varint,61,opt,name=replica_count_revision,json=replicaCountRevision,proto3" json:"replica_count_revision,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -637,6 +639,13 @@ func (x *Topology) GetLostAddresses() []string {
 		return x.LostAddresses
 	}
 	return nil
+}
+
+func (x *Topology) GetReplicaCountRevision() uint64 {
+	if x != nil {
+		return x.ReplicaCountRevision
+	}
+	return 0
 }
 
 // ValidReplicas revokes each replica of a shard whose ID is below next_replica_id
@@ -901,12 +910,18 @@ func (x *Membership) GetOrigin() *RecoveryOrigin {
 // RecoveryOrigin identifies the log of which recover installed a copy.
 type RecoveryOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of a membership under which that log was written.
+	// The version of a membership under which that log's last write was made.
 	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// The log's last index. A replica with the same last index has no entry of its own.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The end of the log under that membership. A later recovery may have added entries, but no write.
+	HistoryTerm  uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
+	HistoryIndex uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
+	// Topology.replica_count_revision at the recovery, and the count that then decided the shard's write quorum.
+	ReplicaCountRevision uint64 `protobuf:"varint,5,opt,name=replica_count_revision,json=replicaCountRevision,proto3" json:"replica_count_revision,omitempty"`
+	ReplicaCount         uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoveryOrigin) Reset() {
@@ -949,6 +964,34 @@ func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
 func (x *RecoveryOrigin) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *RecoveryOrigin) GetHistoryTerm() uint64 {
+	if x != nil {
+		return x.HistoryTerm
+	}
+	return 0
+}
+
+func (x *RecoveryOrigin) GetHistoryIndex() uint64 {
+	if x != nil {
+		return x.HistoryIndex
+	}
+	return 0
+}
+
+func (x *RecoveryOrigin) GetReplicaCountRevision() uint64 {
+	if x != nil {
+		return x.ReplicaCountRevision
+	}
+	return 0
+}
+
+func (x *RecoveryOrigin) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
 	}
 	return 0
 }
@@ -3368,7 +3411,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xbb\x04\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xf1\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3385,7 +3428,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
-	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\"\x87\x01\n" +
+	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\x124\n" +
+	"\x16replica_count_revision\x18= \x01(\x04R\x14replicaCountRevision\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
@@ -3406,10 +3450,14 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x126\n" +
-	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"U\n" +
+	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\xf8\x01\n" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xae\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
+	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x124\n" +
+	"\x16replica_count_revision\x18\x05 \x01(\x04R\x14replicaCountRevision\x12#\n" +
+	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\"\xae\x05\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +

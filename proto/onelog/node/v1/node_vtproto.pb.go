@@ -130,6 +130,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.Restore = m.Restore.CloneVT()
 	r.FormatVersion = m.FormatVersion
 	r.ReservedFormatVersion = m.ReservedFormatVersion
+	r.ReplicaCountRevision = m.ReplicaCountRevision
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -270,6 +271,10 @@ func (m *RecoveryOrigin) CloneVT() *RecoveryOrigin {
 	r := new(RecoveryOrigin)
 	r.MembershipVersion = m.MembershipVersion
 	r.Index = m.Index
+	r.HistoryTerm = m.HistoryTerm
+	r.HistoryIndex = m.HistoryIndex
+	r.ReplicaCountRevision = m.ReplicaCountRevision
+	r.ReplicaCount = m.ReplicaCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1237,6 +1242,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 			return false
 		}
 	}
+	if this.ReplicaCountRevision != that.ReplicaCountRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1380,6 +1388,18 @@ func (this *RecoveryOrigin) EqualVT(that *RecoveryOrigin) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.HistoryTerm != that.HistoryTerm {
+		return false
+	}
+	if this.HistoryIndex != that.HistoryIndex {
+		return false
+	}
+	if this.ReplicaCountRevision != that.ReplicaCountRevision {
+		return false
+	}
+	if this.ReplicaCount != that.ReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2775,6 +2795,13 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplicaCountRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCountRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.LostAddresses) > 0 {
 		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LostAddresses[iNdEx])
@@ -3145,6 +3172,26 @@ func (m *RecoveryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ReplicaCountRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCountRevision))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.HistoryIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryIndex))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.HistoryTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryTerm))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -5457,6 +5504,9 @@ func (m *Topology) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ReplicaCountRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaCountRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5560,6 +5610,18 @@ func (m *RecoveryOrigin) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.HistoryTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryTerm))
+	}
+	if m.HistoryIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryIndex))
+	}
+	if m.ReplicaCountRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCountRevision))
+	}
+	if m.ReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7554,6 +7616,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
+			}
+			m.ReplicaCountRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8186,6 +8267,82 @@ func (m *RecoveryOrigin) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTerm", wireType)
+			}
+			m.HistoryTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryIndex", wireType)
+			}
+			m.HistoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
+			}
+			m.ReplicaCountRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14596,6 +14753,25 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, stringValue)
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
+			}
+			m.ReplicaCountRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15225,6 +15401,82 @@ func (m *RecoveryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTerm", wireType)
+			}
+			m.HistoryTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryIndex", wireType)
+			}
+			m.HistoryIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
+			}
+			m.ReplicaCountRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
+			}
+			m.ReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
