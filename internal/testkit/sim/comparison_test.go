@@ -19,7 +19,7 @@ func TestComparison_SurvivesASnapshot(t *testing.T) {
 		target.crashProcess(simdisk.PowerLoss)
 		s.storeSnapshotData()
 		target.startProcess()
-		target.waitUntilCounterReaches(recoveryTimeout, "snapshot_received_bytes", 64<<10)
+		target.waitForSnapshotBytes(recoveryTimeout, 64<<10)
 		var others []*simNode
 		for _, follower := range followers[1:] {
 			if follower.requireStatus().Counters[sentBytesCounter] < 64<<10 {
@@ -27,7 +27,7 @@ func TestComparison_SurvivesASnapshot(t *testing.T) {
 			}
 		}
 		s.crashNodes(simdisk.ProcessCrash, others[:2]...)
-		target.waitUntilCounterReaches(recoveryTimeout, "snapshot_received_bytes", 3<<20)
+		target.waitForSnapshotBytes(recoveryTimeout, 3<<20)
 		s.applyOnAny(newPut(s.getKey(testedShard, "key"), "value"), leader, target)
 	})
 }

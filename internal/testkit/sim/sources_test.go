@@ -69,7 +69,8 @@ func (s *simulation) storeSnapshotData(crashed ...*simNode) {
 	}
 }
 
-func (n *simNode) waitUntilCounterReaches(timeout time.Duration, name string, minimum uint64) {
+func (n *simNode) waitForSnapshotBytes(timeout time.Duration, minimum uint64) {
+	const name = "snapshot_received_bytes"
 	n.simulation.waitUntil(timeout, name, func() error {
 		status, err := n.getStatus()
 		if err == nil && status.Counters[name] < minimum {
@@ -86,13 +87,13 @@ func TestSnapshot_LeavesASilentSourceBeforeTheKeepalive(t *testing.T) {
 		target := followers[0]
 		s.storeSnapshotData(target)
 		target.startProcess()
-		target.waitUntilCounterReaches(recoveryTimeout, "snapshot_received_bytes", 64<<10)
+		target.waitForSnapshotBytes(recoveryTimeout, 64<<10)
 		for _, source := range followers[1:] {
 			if source.requireStatus().Counters[sentBytesCounter] >= 64<<10 {
 				s.isolateNodes(source)
 			}
 		}
-		target.waitUntilCounterReaches(15*time.Second, "snapshot_received_bytes", 3<<20)
+		target.waitForSnapshotBytes(15*time.Second, 3<<20)
 	})
 }
 
@@ -103,7 +104,7 @@ func TestSnapshot_ReleasesTheSlotsOfASilentReceiver(t *testing.T) {
 		target, source := followers[0], followers[1]
 		s.storeSnapshotData(target)
 		target.startProcess()
-		target.waitUntilCounterReaches(recoveryTimeout, "snapshot_received_bytes", 3<<20)
+		target.waitForSnapshotBytes(recoveryTimeout, 3<<20)
 		s.isolateNodes(target)
 		ctx, cancel := context.WithTimeout(s.ctx, 15*time.Second)
 		defer cancel()
