@@ -36,6 +36,8 @@ type logCache struct {
 	loaded      []*raftpb.Entry
 	loading     bool
 	retainTicks int
+	// retainBytes is this replica's share of the memory for retained entries, up to catchUpCacheBytes.
+	retainBytes int
 }
 
 func newLogCache(stored logstore.ShardLog) logCache {
@@ -43,6 +45,7 @@ func newLogCache(stored logstore.ShardLog) logCache {
 		truncatedIndex: stored.TruncatedIndex,
 		lastIndex:      stored.LastIndex,
 		durableIndex:   stored.LastIndex,
+		retainBytes:    catchUpCacheBytes,
 		terms:          append([]logstore.TermRun{{FirstIndex: stored.TruncatedIndex, Term: stored.TruncatedTerm}}, stored.Terms...),
 	}
 }
@@ -103,7 +106,7 @@ func (c *logCache) appendEntries(entries []*raftpb.Entry) {
 func (c *logCache) evictEntries(appliedIndex uint64) {
 	limit, first := min(appliedIndex, c.durableIndex), c.getFirstCachedIndex()
 	count := 0
-	for ; first+uint64(count) <= limit && (c.retainTicks == 0 || c.cachedBytes > catchUpCacheBytes); count++ {
+	for ; first+uint64(count) <= limit && (c.retainTicks == 0 || c.cachedBytes > c.retainBytes); count++ {
 		c.cachedBytes -= len(c.entries[count].Data) + entryOverhead
 	}
 	if remaining := len(c.entries) - count; remaining <= 16 {
@@ -113,6 +116,9 @@ func (c *logCache) evictEntries(appliedIndex uint64) {
 		c.entries = c.entries[count:]
 	}
 }
+
+// GetEntriesSize approximates the memory of entries.
+func GetEntriesSize(entries []*raftpb.Entry) int { return sumEntrySizes(entries) }
 
 func sumEntrySizes(entries []*raftpb.Entry) (size int) {
 	for _, entry := range entries {
@@ -204,6 +210,29 @@ func (g *Group) FinishLoad(low uint64, entries []*raftpb.Entry) {
 	}
 	// The heartbeat responses trigger the appends again.
 	g.broadcastHeartbeat()
+}
+
+// NeedsEntries reports whether the next entry of a live follower is in [low, high).
+func (g *Group) NeedsEntries(low, high uint64) bool {
+	return g.leader != nil && slices.ContainsFunc(g.members, func(m member) bool { return m.link != nil && m.isLive() && low <= m.Next && m.Next < high })
+}
+
+// CancelLoad ends a Host.LoadEntries without a result. A follower that still lags causes another.
+func (g *Group) CancelLoad() {
+	g.log.loading = false
+	g.broadcastHeartbeat()
+}
+
+// DropLoadedEntries frees the entries of the last FinishLoad.
+func (g *Group) DropLoadedEntries() { g.log.loaded = nil }
+
+// RetainsEntries reports whether applied entries stay cached for a follower.
+func (g *Group) RetainsEntries() bool { return g.log.retainTicks > 0 }
+
+// LimitRetainedEntries bounds the applied entries that stay cached for a follower.
+func (g *Group) LimitRetainedEntries(sizeBytes int) {
+	g.log.retainBytes = min(sizeBytes, catchUpCacheBytes)
+	g.log.evictEntries(g.appliedIndex)
 }
 
 // tickCache ends the retention that a load started.

@@ -61,7 +61,7 @@ func (e *Evaluator) findSessionResponse(task *Task, scratch *Scratch) (response 
 // storeSessionResponse logs scratch.response as the result of task.
 func (e *Evaluator) storeSessionResponse(task *Task, scratch *Scratch) {
 	identity, response := task.Request.Session, scratch.response
-	isFull := e.state.sessions.size > maxSessionTableSize
+	isFull := e.state.sessions.size > min(maxSessionTableSize, e.host.GetSessionBudget())
 	if (isFull || len(response) > maxTableResponseSize) && e.host.GetFormatVersion() >= sessionRecordVersion {
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: e.getTimeEpoch(), ExpiresAt: identity.ExpiresAtMs, Value: response})
 		e.addRecord(task, len(task.Request.Operations), scratch)

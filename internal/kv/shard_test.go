@@ -59,6 +59,7 @@ type testShard struct {
 	now           uint64
 	steppedMs     int64
 	formatVersion uint32
+	sessionBudget int
 
 	engine                    mapEngine
 	flushedState, frozenState *nodev1.AppliedState
@@ -70,6 +71,7 @@ type testShard struct {
 
 func newTestShard(t require.TestingT) *testShard {
 	s := &testShard{t: t, now: 1000, formatVersion: format.CurrentVersion, engine: mapEngine{}, flushedState: &nodev1.AppliedState{}}
+	s.sessionBudget = 2 * maxSessionTableSize
 	// Keys that end in an even byte pass the filter even if they are absent.
 	s.scratch.MayContain = func(key []byte) bool { return s.engine[string(key)] != nil || key[len(key)-1]%2 == 0 }
 	s.scratch.Cache = recordcache.New(1)
@@ -79,6 +81,7 @@ func newTestShard(t require.TestingT) *testShard {
 
 func (s *testShard) GetElapsedMilli() int64   { return int64(s.now) - s.steppedMs }
 func (s *testShard) GetServiceMilli() int64   { return s.GetElapsedMilli() }
+func (s *testShard) GetSessionBudget() int    { return s.sessionBudget }
 func (s *testShard) GetFormatVersion() uint32 { return s.formatVersion }
 
 func newTask(request *onelogv1.Request) *Task {

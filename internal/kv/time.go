@@ -25,6 +25,8 @@ type Host interface {
 	GetElapsedMilli() int64
 	// GetServiceMilli returns monotonic milliseconds that stand still while the shard cannot answer.
 	GetServiceMilli() int64
+	// GetSessionBudget returns the bytes that the node can afford for the session table of one replica.
+	GetSessionBudget() int
 }
 
 // CanRewind reports whether a leader on host may set deadline time back.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,17 +14,15 @@ import (
 )
 
 const (
-	// loadBytes is the size of one read of entries for a lagging follower.
-	loadBytes = 512 << 10
-	// maxLoadCount bounds a worker's concurrent reads of entries. Each takes a core, and more would leave none to the workers.
-	maxLoadCount = 1
+	// sessionBudgetDivisor gives the share of the memory budget for the session tables of all replicas.
+	sessionBudgetDivisor = 16
 	// A replica is throttled, and then full, at these shares of its limits.
 	throttledPercent, fullPercent = 100, 125
 	// reservePercent is the share of its log limit up to which a full replica takes entries without effects.
 	reservePercent = 150
 )
 
-// The methods below, and those in reader.go, snapshot_send.go and checksum.go, implement shard.Host.
+// The methods below, and those in catch_up.go, reader.go, snapshot_send.go and checksum.go, implement shard.Host.
 
 func (w *worker) GetLink(nodeID uint32) consensus.Link { return w.getLink(nodeID) }
 
@@ -77,22 +74,9 @@ func (w *worker) HoldResponse(r *consensus.Group, response wire.Message) {
 	w.held = append(w.held, heldResponse{replica: r, response: response})
 }
 
-func (w *worker) LoadEntries(r *consensus.Group, low, high uint64) {
-	s := w.store
-	s.startJob(func() {
-		if w.loadSlots.Acquire(s.ctx, 1) != nil {
-			return
-		}
-		defer w.loadSlots.Release(1)
-		entries, err := s.readAppliedEntries(r.GetShard(), low, high)
-		if err != nil && !errors.Is(err, logstore.ErrTruncated) {
-			s.logger.Warn("cannot read entries; the follower gets a snapshot", "shard", r.GetShard(), "index", low, "error", err)
-		}
-		w.post(func() {
-			r.FinishLoad(low, entries)
-			w.markShardDirty(r.GetShard())
-		})
-	})
+// GetSessionBudget gives each replica an equal share, because most of them follow another node's decision.
+func (w *worker) GetSessionBudget() int {
+	return int(w.store.config.MemoryBudget/sessionBudgetDivisor) / (len(w.store.workers) * max(len(w.replicas), 1))
 }
 
 func (w *worker) Reply(task *shard.Task, response *onelogv1.Response) {

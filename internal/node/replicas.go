@@ -160,6 +160,7 @@ func (w *worker) handleTick() (busy bool) {
 		metadata := w.shards[keyspace.MetadataShard]
 		w.store.leadsMetadata.Store(metadata != nil && metadata.IsLeader())
 	}
+	w.limitCatchUpCaches()
 	w.memtableBytes.Store(w.flusher.total.memtable)
 	w.startFlush(w.updateSpace(audits))
 	return busy

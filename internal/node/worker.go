@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
@@ -60,7 +58,6 @@ type worker struct {
 	index      int
 	queueLimit int
 	loop       *eventloop.Loop
-	loadSlots  *semaphore.Weighted
 	// awaitsLog is set while responses or output wait for a sync.
 	awaitsLog atomic.Bool
 	// ready is set if every replica that this worker should host is serving.
@@ -107,6 +104,7 @@ type worker struct {
 	fetches        []readItem
 	flusher        flusher
 	reclaimer      reclaimer
+	loader         loader
 	streams        *consensus.StreamSet
 
 	// now is the monotonic time at the start of the cycle, in milliseconds.
@@ -122,7 +120,7 @@ type worker struct {
 
 func newWorker(s *store, index int) *worker {
 	w := &worker{
-		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), loop: eventloop.New(), loadSlots: semaphore.NewWeighted(maxLoadCount),
+		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), loop: eventloop.New(),
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
 		unloaded: map[uint32]*unloadedReplica{},
 	}
@@ -359,6 +357,7 @@ func (w *worker) produceOutput() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 
+	w.startLoad()
 	w.sealTimeout = w.streams.SealBatches()
 	for _, destination := range w.unsent {
 		destination.flushMessages()

@@ -25,6 +25,8 @@ type Host interface {
 	GetClockReadings() *clock.Readings
 	// MayBeRestoring is false once the node knows that no restore of its cluster is incomplete.
 	MayBeRestoring() bool
+	// GetSessionBudget implements kv.Host.
+	GetSessionBudget() int
 	// FetchRecords runs task.FetchRecords and calls s.ResumeTask.
 	FetchRecords(s *Shard, task *Task)
 	// ScanRecords takes a view now, runs task.RunScan on it and calls s.ResumeTask.
