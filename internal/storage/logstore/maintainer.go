@@ -192,6 +192,11 @@ func (m *maintainer) prepareSegments() (err error) {
 	return err
 }
 
+// isSuitableSize reports whether a file of size bytes can serve as a whole segment.
+func (s *Store) isSuitableSize(size int64) bool {
+	return size >= s.options.SegmentSize && size <= 2*s.options.SegmentSize
+}
+
 // prepareSegment renames a dropped segment of a suitable size, or fills a new one as far as is due.
 func (m *maintainer) prepareSegment() (err error) {
 	s, sequence := m.store, m.lastPreparedSequence+1
@@ -203,7 +208,7 @@ func (m *maintainer) prepareSegment() (err error) {
 	}
 	for len(m.dropped) > 0 && old == nil && err == nil {
 		old, m.dropped = m.dropped[0], m.dropped[1:]
-		if old.size < next.size || old.size > 2*next.size {
+		if !s.isSuitableSize(old.size) {
 			old, err = nil, s.directory.fs.Remove(s.directory.getPath(old.sequence, segmentSuffix))
 		}
 	}

@@ -107,7 +107,10 @@ func (m *maintainer) dropSegments() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	pinned, minLogOffset := s.index.findPinnedSegment(), s.getMinLogOffset()
-	m.lastSpareSequence = s.index.getActiveSegment().sequence + spareSegmentCount
+	// During a start no segment is dropped, so a full log gets its missing spare only afterwards.
+	if s.isTruncationEnabled && !s.isReplaying || s.index.segments[0].logOffset >= minLogOffset {
+		m.lastSpareSequence = s.index.getActiveSegment().sequence + spareSegmentCount
+	}
 	for oldest := s.index.segments[0]; oldest != pinned && m.canDrop(oldest); oldest = s.index.segments[0] {
 		if shortfall <= 0 && oldest.logOffset >= minLogOffset && !m.isReusable(oldest) {
 			break

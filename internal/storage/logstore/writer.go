@@ -250,7 +250,12 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
 	footerSize := (w.active.recordCount+int64(recordCount))*footerBytesPerRecord +
 		int64(len(w.tails)*footerBytesPerShard+len(w.store.index.nodeState))
-	return w.active.dataSize == 0 || w.active.dataSize+int64(frameSize)+min(footerSize+1, w.active.size/2) <= w.active.size
+	capacity := w.active.size
+	if !w.store.isSuitableSize(capacity) {
+		// An entry's age counts from the start of its segment, which may be from a start with larger budgets.
+		capacity = min(capacity, w.store.options.SegmentSize)
+	}
+	return w.active.dataSize == 0 || w.active.dataSize+int64(frameSize)+min(footerSize+1, capacity/2) <= capacity
 }
 
 func (w *writer) rollOver() error {

@@ -20,16 +20,12 @@ import (
 // strictSegmentSize leaves a reserve that holds whatever a node cannot refuse: see docs/log-format.md.
 const strictSegmentSize = 2 << 20
 
-// checkLogBudgets is for entries that are much smaller than a segment. It allows the excess that a reserve of a few frames cannot hold.
+// checkLogBudgets is for entries that are much smaller than a segment.
 func (o options) checkLogBudgets(status *nodev1.NodeStatus) error {
-	var margin int64
-	if o.segmentSize < strictSegmentSize {
-		margin = 4 * o.segmentSize
+	if int64(status.ReplayBytes) > o.replayBudget {
+		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, o.replayBudget)
 	}
-	if limit := o.replayBudget + margin; int64(status.ReplayBytes) > limit {
-		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, limit)
-	}
-	if limit := max(o.retentionBudget, o.replayBudget+4*o.segmentSize) + margin; int64(status.LogBytes) > limit {
+	if limit := max(o.retentionBudget, o.replayBudget+4*o.segmentSize); int64(status.LogBytes) > limit {
 		return fmt.Errorf("log_bytes is %d, expected at most %d", status.LogBytes, limit)
 	}
 	return nil
