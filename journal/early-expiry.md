@@ -19,7 +19,7 @@ the poller nor a backlog. A step back of less than 1 s is left to the slew, beca
 **Two times per shard.** Let q be a majority of the voters. A leader expires records by the q-th latest of their clocks, and starts TTLs at the q-th earliest.
 Some voter is among the q clocks of both, so its steady clock has advanced by the whole TTL in between. A leader with fewer than q readings has no time.
 Samples are lower bounds, which is the safe side for expiry. For the start, a sample is raised toward the leader's own clock by at most its possible delay.
-A restart must not advance a voter's clock, so it starts no later than its own wall clock, if the two agree.
+A restart must not advance the time of a majority, so a node starts from the earliest of its peers' clocks that agree.
 
 **The worker** reads the time after it has taken its input. No test can pause a process between two instructions, so only reading shows this.
 
@@ -33,7 +33,13 @@ A restart must not advance a voter's clock, so it starts no later than its own w
 **A mistake on the way.** With only the bound of 2 s, a node with a slow worker started 1 s behind, and later gave that time to five restarted peers. Seed 51741 then found
 a lease too long in 5 of 6 schedules. A start now takes its own wall clock if that lies within a sample's bounds, and otherwise waits up to 8 s for a sample within 200 ms.
 
+**A second mistake.** A restarted node first took its own wall clock if that was earlier than its peers'. An independent check by a model restarted three nodes in turn with wall clocks 8 s behind,
+corrected them, and restarted two again. The majority went back by 8 s and then forward, and a lease of 20 s ended after 12.1 s. `TestTTL_IsNotShortenedAfterRestartsWithLateWallClocks` shows it.
+
 ## What remains
+
+If every node with the earlier time is down at once, a restarted one takes the later time of the rest. That needs a majority down, and a minority whose wall clocks have been
+up to 10 s ahead for long enough to slew. The node sees the same as one whose own wall clock is behind, and preferring that was the second mistake. Storing the steady clock in the marker would cover restarts without a reboot, and was not built.
 
 A steady clock slews by 0.1% toward a wall clock that is up to 10 s ahead. A TTL includes the slew that is pending on its leader when it starts.
 A later step of a majority of the wall clocks by less than 10 s still takes up to 0.1% from it. A node cannot tell that step from a short suspension
@@ -41,8 +47,8 @@ of its machine, after which the wall clock is the right one. Without the slew, s
 
 ## Cost
 
-A TTL is 1 ms longer. While voters are down, it is longer by the difference between the remaining clocks. Nodes that restart with wall clocks up to 10 s behind
-take that time. A connection is closed if its frames are more than 10 s late for 2 s.
+A TTL is 1 ms longer. While voters are down, it is longer by the difference between the remaining clocks. A node that restarts takes the time of its slowest peer, which can be
+up to 10 s behind. A connection is closed if its frames are more than 10 s late for 2 s.
 
 ## Tests
 

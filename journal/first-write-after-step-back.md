@@ -12,7 +12,8 @@ A test hid this by first writing through every node.
 **Fix.** The refusal also says for how long the epoch has lasted, by the replica's monotonic clock. A call that is younger takes the epoch and keeps its expiry, as if it had known the epoch at its start.
 Sending the epochs with the routing was rejected, because a node knows only those of its own shards. A count of steps in the topology would miss a start of all nodes.
 
-**What remains.** A replica measures the age from its own start at the earliest. A call that is older than the leader's process still ends as unknown.
+**What remains.** A replica measures the age from when it applied the rewind, or from its own start. An older call still ends as unknown.
+The test first began its calls 100 ms after the step, and failed in 7 of 61 schedules. It now waits until every replica has applied the rewind.
 
 **Test.** `TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall`.
 

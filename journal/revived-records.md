@@ -23,6 +23,6 @@
 linearizable read or a write had found it absent. No durable state can tell it from a record whose TTL ends during the stop. Records that an earlier
 release applied are covered by the first rule only.
 
-**Cost.** An idle shard with expiring records logs up to one entry of 7 bytes per second.
+**Cost.** An idle shard logs one entry of 7 bytes per second from its earliest pending expiry until its latest, also if no record expires in between.
 
 **Test.** `TestStepBack_RevivesNoRecordOfAnIdleShard`, whose two cases each fail without one of the rules.

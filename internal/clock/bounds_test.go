@@ -65,9 +65,9 @@ func TestTTLMargin_CoversThePendingSlew(t *testing.T) {
 	require.EqualValues(t, 1+8000, bounds.GetTTLMargin(12*hourMs))
 }
 
-func TestCluster_StartsNoLaterThanAWallClockThatAgrees(t *testing.T) {
+func TestCluster_StartsFromTheEarliestPeerThatAgreesAndNotFromItsWallClock(t *testing.T) {
 	c := NewCluster()
-	c.UpdateOffsets(Samples{PeerSteady: []int64{8000, 8000}, NodeCount: 5, IsComplete: true})
+	c.UpdateOffsets(Samples{Wall: -8000, PeerSteady: []int64{-hourMs, 0, 8000, 8000, 8000}, NodeCount: 6, IsComplete: true})
 	steady, _ := c.GetSteadyOffset()
 	require.Zero(t, steady)
 }

@@ -114,9 +114,12 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		if steady, isStarted = c.selectStart(samples); !isStarted {
 			return
 		}
-		// The peers may have slewed ahead of this node's previous process, and a restart must not advance its clock.
-		if IsAgreement(steady, samples.Wall) {
-			steady = min(steady, samples.Wall)
+		// The previous process may have been in a slower majority, whose time a restart must not advance.
+		median := steady
+		for _, peer := range samples.PeerSteady {
+			if IsAgreement(peer, median) {
+				steady = min(steady, peer)
+			}
 		}
 	}
 	if c.updateCount++; c.updateCount%slewUpdateCount == 0 && IsAgreement(steady, samples.Wall) {

@@ -23,7 +23,7 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "restart_advances_steady_clock",
-		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, samples.Wall)", ""}},
+		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, peer)", ""}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges")},
 	},
 	{

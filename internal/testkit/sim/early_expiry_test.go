@@ -46,9 +46,11 @@ func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
 	const offset = 8 * time.Second
 	for name, fault := range map[string]func(s *simulation){
 		"two right clocks fail": func(s *simulation) { s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...) },
-		"the third restarts too": func(s *simulation) {
-			s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
+		"the third restarts between them": func(s *simulation) {
+			s.crashNodes(simdisk.ProcessCrash, s.nodes[2:4]...)
 			s.nodes[2].startProcess()
+			s.nodes[2].waitUntilReady()
+			s.nodes[4].crashProcess(simdisk.ProcessCrash)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -64,4 +66,22 @@ func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTTL_IsNotShortenedAfterRestartsWithLateWallClocks(t *testing.T) {
+	runScenario(t, newOptions().keepMarkers(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		for _, machine := range s.nodes[:3] {
+			machine.crashProcess(simdisk.ProcessCrash)
+			setClocks(-8*time.Second, machine)
+			machine.startProcess()
+			s.waitUntilHealthy()
+			setClocks(0, machine)
+		}
+		s.requireFullTTL(func() {
+			s.crashNodes(simdisk.ProcessCrash, s.nodes[1:3]...)
+			s.startNodes()
+		})
+	})
 }
