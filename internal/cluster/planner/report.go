@@ -104,6 +104,10 @@ func CheckIdentity(topology *nodev1.Topology, nodeID uint32, status *nodev1.Node
 	if supported := format.GetSupportedVersion(status); supported < format.GetVersion(topology) {
 		return fmt.Errorf("the node's release supports format version %d, but the cluster has format version %d; upgrade the node", supported, format.GetVersion(topology))
 	}
+	// An empty node needs snapshots, which have the reserved version.
+	if supported, reserved := format.GetSupportedVersion(status), format.GetReservedVersion(topology); status.State == nodev1.NodeStatus_STATE_EMPTY && supported < reserved {
+		return fmt.Errorf("the empty node's release supports format version %d, but the cluster has reserved format version %d; upgrade the node", supported, reserved)
+	}
 	return nil
 }
 
