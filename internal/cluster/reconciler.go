@@ -181,7 +181,7 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	if proposed == nil {
 		proposed = r.planner.ProposePlan(time.Now())
 	}
-	if proposed == nil {
+	if proposed = r.planner.RecordDowntimes(proposed, time.Now()); proposed == nil {
 		return nil
 	}
 	if r.stored, err = r.metadata.storePlan(ctx, proposed, stored.version); err != nil {

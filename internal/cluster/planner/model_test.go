@@ -376,7 +376,7 @@ func (m *model) startPolls(planner *Planner) []Poll {
 // finishPolls reads and commits the plan as the reconciler does.
 func (m *model) finishPolls(planner *Planner, polls []Poll) {
 	planner.Update(m.plan, polls, m.now)
-	if proposed := planner.ProposePlan(m.now); proposed != nil {
+	if proposed := planner.RecordDowntimes(planner.ProposePlan(m.now), m.now); proposed != nil {
 		m.plan = proposed
 		planner.Update(proposed, nil, m.now)
 	}

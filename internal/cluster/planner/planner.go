@@ -59,7 +59,9 @@ type nodeState struct {
 	// full is the latest result with replicas, while the node serves.
 	full            Poll
 	topologyVersion uint64
-	// downSince is zero while the node serves.
+	// isPolled is true once this planner has observed a poll of the node.
+	isPolled bool
+	// downSince is zero while the node serves. It includes the downtime that earlier controllers have stored.
 	downSince  time.Time
 	damage     *damage
 	load       nodeLoad
@@ -197,8 +199,11 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 			node.full = poll
 		}
 	} else if node.full = (Poll{}); node.downSince.IsZero() {
-		node.downSince = now
+		if node.downSince = now; !node.isPolled {
+			node.downSince = now.Add(-p.getStoredDowntime(poll.Node.Id))
+		}
 	}
+	node.isPolled = true
 	p.trackDamage(node)
 	p.observeLoad(node)
 	hasChanged := (previous == nil) != (node.status == nil) || previous.GetState() != node.status.GetState() ||

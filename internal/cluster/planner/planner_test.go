@@ -275,7 +275,9 @@ func TestPlanner_DeclaresNoNodeDeadWhenHalfAreDown(t *testing.T) {
 	for range 2 * int(modelReplacementDelay/time.Second) {
 		m.runRound(planner, 20)
 	}
-	require.Same(t, plan, m.plan)
+	expected := plan.CloneVT()
+	expected.DowntimesMs = m.plan.DowntimesMs
+	require.True(t, expected.EqualVT(m.plan), "the plan has changed beyond its downtimes: %v", m.plan)
 }
 
 func TestPlanner_NeverTouchesNodeOfAnotherCluster(t *testing.T) {

@@ -34,8 +34,11 @@ type Plan struct {
 	// By node ID, the requests per second at which that node was saturated as the
 	// leader of a copyset that is still spread. Format version 2.
 	SaturationRates map[uint32]uint64 `protobuf:"bytes,4,rep,name=saturation_rates,json=saturationRates,proto3" json:"saturation_rates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By node ID, for how long controllers have seen an active node down. The next
+	// controller continues the replacement delay from there. Format version 4.
+	DowntimesMs   map[uint32]uint64 `protobuf:"bytes,5,rep,name=downtimes_ms,json=downtimesMs,proto3" json:"downtimes_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -92,6 +95,13 @@ func (x *Plan) GetTargets() map[uint32]*v1.Placement {
 func (x *Plan) GetSaturationRates() map[uint32]uint64 {
 	if x != nil {
 		return x.SaturationRates
+	}
+	return nil
+}
+
+func (x *Plan) GetDowntimesMs() map[uint32]uint64 {
+	if x != nil {
+		return x.DowntimesMs
 	}
 	return nil
 }
@@ -428,16 +438,20 @@ var File_onelog_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bonelog/admin/v1/admin.proto\x12\x0fonelog.admin.v1\x1a\x19onelog/node/v1/node.proto\"\x93\x03\n" +
+	"\x1bonelog/admin/v1/admin.proto\x12\x0fonelog.admin.v1\x1a\x19onelog/node/v1/node.proto\"\x9e\x04\n" +
 	"\x04Plan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\btopology\x18\x02 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12<\n" +
 	"\atargets\x18\x03 \x03(\v2\".onelog.admin.v1.Plan.TargetsEntryR\atargets\x12U\n" +
-	"\x10saturation_rates\x18\x04 \x03(\v2*.onelog.admin.v1.Plan.SaturationRatesEntryR\x0fsaturationRates\x1aU\n" +
+	"\x10saturation_rates\x18\x04 \x03(\v2*.onelog.admin.v1.Plan.SaturationRatesEntryR\x0fsaturationRates\x12I\n" +
+	"\fdowntimes_ms\x18\x05 \x03(\v2&.onelog.admin.v1.Plan.DowntimesMsEntryR\vdowntimesMs\x1aU\n" +
 	"\fTargetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\x1aB\n" +
 	"\x14SaturationRatesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10DowntimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
 	"\x0eGetPlanRequest\"\x12\n" +
@@ -485,7 +499,7 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                   // 0: onelog.admin.v1.Plan
 	(*GetPlanRequest)(nil),         // 1: onelog.admin.v1.GetPlanRequest
@@ -497,38 +511,40 @@ var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*SetReplicaCountRequest)(nil), // 7: onelog.admin.v1.SetReplicaCountRequest
 	nil,                            // 8: onelog.admin.v1.Plan.TargetsEntry
 	nil,                            // 9: onelog.admin.v1.Plan.SaturationRatesEntry
-	nil,                            // 10: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	(*v1.Topology)(nil),            // 11: onelog.node.v1.Topology
-	(*v1.Placement)(nil),           // 12: onelog.node.v1.Placement
+	nil,                            // 10: onelog.admin.v1.Plan.DowntimesMsEntry
+	nil,                            // 11: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	(*v1.Topology)(nil),            // 12: onelog.node.v1.Topology
+	(*v1.Placement)(nil),           // 13: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	11, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	12, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
 	8,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
 	9,  // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	10, // 3: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	12, // 4: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	12, // 5: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
-	1,  // 6: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
-	2,  // 7: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
-	3,  // 8: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
-	4,  // 9: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
-	4,  // 10: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
-	5,  // 11: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
-	6,  // 12: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
-	7,  // 13: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
-	0,  // 14: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 15: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 16: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 17: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 18: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	14, // [14:22] is the sub-list for method output_type
-	6,  // [6:14] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
+	11, // 4: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	13, // 5: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	13, // 6: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	1,  // 7: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
+	2,  // 8: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
+	3,  // 9: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
+	4,  // 10: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
+	4,  // 11: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
+	5,  // 12: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
+	6,  // 13: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
+	7,  // 14: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
+	0,  // 15: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 16: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 17: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 18: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_onelog_admin_v1_admin_proto_init() }
@@ -542,7 +558,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"maps"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/format"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// The plan holds durations, not times, so no clock error shortens the replacement delay.
+const (
+	// One outage writes the plan at most maxDowntimeWriteCount times, at least minDowntimeStep apart.
+	maxDowntimeWriteCount = 60
+	minDowntimeStep       = 5 * time.Second
+	// downtimeFormatVersion has Plan.downtimes_ms. An earlier controller would keep the entry of a node that has returned.
+	downtimeFormatVersion = 4
+)
+
+func (p *Planner) getStoredDowntime(nodeID uint32) time.Duration {
+	return time.Duration(p.plan.DowntimesMs[nodeID]) * time.Millisecond
+}
+
+// RecordDowntimes returns proposed with the nodes' present downtimes. If proposed is nil, it returns the current
+// plan with them, or nil if none has changed by a step. Nodes do not receive them, so the topology keeps its version.
+func (p *Planner) RecordDowntimes(proposed *adminv1.Plan, now time.Time) *adminv1.Plan {
+	if format.GetVersion(p.plan.Topology) < downtimeFormatVersion {
+		return proposed
+	}
+	step := max(minDowntimeStep, p.replacementDelay/maxDowntimeWriteCount)
+	downtimes := make(map[uint32]uint64)
+	for id, node := range p.nodes {
+		downtime := p.getStoredDowntime(id)
+		if node.isPolled {
+			if downtime = 0; !node.downSince.IsZero() {
+				downtime = min(now.Sub(node.downSince), p.replacementDelay).Truncate(step)
+			}
+		}
+		if downtime > 0 && node.descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE {
+			downtimes[id] = uint64(downtime.Milliseconds())
+		}
+	}
+	if proposed == nil {
+		if maps.Equal(downtimes, p.plan.DowntimesMs) {
+			return nil
+		}
+		proposed = p.plan.CloneVT()
+	}
+	proposed.DowntimesMs = downtimes
+	return proposed
+}
