@@ -302,7 +302,7 @@ var mutations = append([]mutation{
 	{
 		name:         "revoked_replica_activates",
 		replacements: []replacement{{"internal/node/replicas.go", "IsRevoked(hosted.GetShard(), hosted.GetID())", "IsRevoked(hosted.GetShard(), 1<<63)"}},
-		tests:        []testName{nameSimulationTest("TestFormerStores_GiveNoAnswerFromOldCopiesAfterTheirRemoval")},
+		tests:        []testName{nameSimulationTest("TestFormerStores_GiveNoAnswerFromOldCopiesWithoutRecordedPositions")},
 	},
 	{
 		name:         "revoked_replica_stays_active",

@@ -167,7 +167,8 @@ func TestFormerStores_AreNotOutdatedByACopyThatAWitnessRejects(t *testing.T) {
 
 // replaceStoresInTurn rebuilds every node from an empty directory, so that none has a position of the first stores of machines.
 // It returns copies of those from before the last write of key, whose value is "new".
-func (s *simulation) replaceStoresInTurn(key []byte, machines []*simNode) (copies mountedDisks) {
+// Each of preparations runs before each replacement.
+func (s *simulation) replaceStoresInTurn(key []byte, machines []*simNode, preparations ...func(*simNode)) (copies mountedDisks) {
 	s.stopWorkload()
 	s.applyRequest(newPut(key, "old"))
 	time.Sleep(time.Second)
@@ -178,6 +179,9 @@ func (s *simulation) replaceStoresInTurn(key []byte, machines []*simNode) (copie
 	s.applyRequest(newPut(key, "new"))
 	for _, machine := range slices.Concat(machines, s.getOtherNodes(machines...)) {
 		storeID := machine.requireStatus().Node.StoreId
+		for _, prepare := range preparations {
+			prepare(machine)
+		}
 		s.swapDisks(createEmptyDisks(machine))
 		machine.waitUntilRebuilt(storeID)
 	}
@@ -208,6 +212,30 @@ func TestFormerStores_GiveNoAnswerFromOldCopiesAfterTheirRemoval(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The controller restarts before each replacement, so the topology has no position that reveals the copies.
+// They are all the voters of their membership, so their comparisons would end, and only the revocation stops them.
+func TestFormerStores_GiveNoAnswerFromOldCopiesWithoutRecordedPositions(t *testing.T) {
+	runScenario(t, newFleetOptions(10), func(s *simulation, _ *simNode, _ []*simNode) {
+		shard, machines := s.selectReplicaNodes(5, 0)
+		key := s.getKey(shard, "key")
+		copies := s.replaceStoresInTurn(key, machines, func(machine *simNode) {
+			if slices.Contains(machines, machine) {
+				s.crashNodes(simdisk.ProcessCrash, append(s.getOtherNodes(machines...), machine)...)
+			}
+		})
+		topology := s.waitUntilBalanced().topology
+		for _, machine := range machines {
+			require.Empty(s.t, topology.Nodes[machine.id-1].FormerPositions)
+		}
+		current := s.swapDisks(copies)
+		time.Sleep(unmountedDuration)
+		s.requireRefusal(key, s.nodes...)
+		s.swapDisks(current)
+		require.Equal(s.t, "new", s.readValue(key))
+		s.waitUntilHealthy()
+	})
 }
 
 // The copies have elected a leader by the time that they reach a node with the later topology.
