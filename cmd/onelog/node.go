@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 func init() { rootCommand.AddCommand(newNodeCommand()) }
@@ -74,9 +72,6 @@ interrupting a command only stops its progress output, and repeating it resumes 
 			if err != nil {
 				return err
 			}
-			if err := announceAddress(command.Context(), flags, ids[0], arguments[1]); err != nil {
-				return err
-			}
 			return changeFleet(command, flags, false, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 				return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: ids[0], ClientAddress: arguments[1]})
 			}, nil)
@@ -102,20 +97,6 @@ volumes are mounted: the node's previous store is outdated from then on.`,
 		},
 	})
 	return command
-}
-
-func announceAddress(ctx context.Context, flags *clientFlags, nodeID uint32, address string) error {
-	dialer, err := flags.getDialer()
-	if err != nil {
-		return err
-	}
-	config, err := flags.getClientConfig()
-	if err != nil {
-		return err
-	}
-	return cluster.AnnounceAddress(ctx, dialer.Dial, config.Endpoints, nodeID, address, func(status *nodev1.NodeStatus) bool {
-		return status.ClusterName == cmp.Or(config.ClusterName, status.ClusterName) && status.ClusterId == cmp.Or(config.ClusterID, status.ClusterId)
-	})
 }
 
 func replaceNode(command *cobra.Command, flags *clientFlags, arguments []string) error {

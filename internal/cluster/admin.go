@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,14 +95,14 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 		if stored, err = s.loadPlan(ctx); err != nil {
 			return nil, err
 		}
-		plan := cmp.Or(proposeAnnouncedAddresses(stored.plan, s.metadata.node.LoadTopology()), stored.plan.CloneVT())
+		plan := stored.plan.CloneVT()
 		if err := edit(plan); err != nil {
 			return nil, convertRefusal(err)
 		}
 		if plan.EqualVT(stored.plan) {
 			return plan, nil
 		}
-		plan.Topology.Version = stored.plan.Topology.Version + 1
+		plan.Topology.Version++
 		if _, err = s.metadata.storePlan(ctx, plan, stored.version); err == nil {
 			s.requestRound()
 			return plan, nil

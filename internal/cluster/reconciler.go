@@ -177,10 +177,7 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	if err := r.planner.CheckPlanIsCurrent(); err != nil {
 		return err
 	}
-	proposed := proposeAnnouncedAddresses(stored.plan, r.config.Node.LoadTopology())
-	if proposed == nil {
-		proposed = r.planner.ProposePlan(time.Now())
-	}
+	proposed := r.planner.ProposePlan(time.Now())
 	if proposed = r.planner.RecordDowntimes(proposed, time.Now()); proposed == nil {
 		return nil
 	}

@@ -2410,59 +2410,6 @@ func (x *EraseReplicaRequest) GetClusterId() uint64 {
 	return 0
 }
 
-type AnnounceAddressRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// As the node reports itself at its new addresses.
-	Node          *NodeDescriptor `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AnnounceAddressRequest) Reset() {
-	*x = AnnounceAddressRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AnnounceAddressRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AnnounceAddressRequest) ProtoMessage() {}
-
-func (x *AnnounceAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AnnounceAddressRequest.ProtoReflect.Descriptor instead.
-func (*AnnounceAddressRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *AnnounceAddressRequest) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *AnnounceAddressRequest) GetNode() *NodeDescriptor {
-	if x != nil {
-		return x.Node
-	}
-	return nil
-}
-
 type EraseStoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -2472,7 +2419,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2431,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2444,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -2517,7 +2464,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2476,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2489,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -2569,7 +2516,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2528,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2541,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -2624,7 +2571,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2583,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2596,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -2677,7 +2624,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2636,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2649,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -2736,7 +2683,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2695,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2708,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -2792,7 +2739,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2751,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2764,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -2861,7 +2808,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2820,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2833,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -2955,7 +2902,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +2914,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +2927,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3004,7 +2951,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +2963,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +2976,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3080,7 +3027,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3039,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3052,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -3135,7 +3082,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3094,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3107,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3200,7 +3147,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3159,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3172,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3273,7 +3220,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3232,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3245,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3326,7 +3273,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3285,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3298,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -3620,11 +3567,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"membership\x18\x02 \x01(\v2\x1a.onelog.node.v1.MembershipR\n" +
 	"membership\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"k\n" +
-	"\x16AnnounceAddressRequest\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x122\n" +
-	"\x04node\x18\x02 \x01(\v2\x1e.onelog.node.v1.NodeDescriptorR\x04node\".\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\".\n" +
 	"\x11EraseStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"J\n" +
 	"\x10TrustDiskRequest\x12\x19\n" +
@@ -3699,14 +3642,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xc8\f\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf6\v\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
 	"\x04Join\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12>\n" +
 	"\vSetTopology\x12\x18.onelog.node.v1.Topology\x1a\x15.onelog.node.v1.Empty\x12>\n" +
-	"\vGetTopology\x12\x15.onelog.node.v1.Empty\x1a\x18.onelog.node.v1.Topology\x12P\n" +
-	"\x0fAnnounceAddress\x12&.onelog.node.v1.AnnounceAddressRequest\x1a\x15.onelog.node.v1.Empty\x12W\n" +
+	"\vGetTopology\x12\x15.onelog.node.v1.Empty\x1a\x18.onelog.node.v1.Topology\x12W\n" +
 	"\x10ChangeMembership\x12'.onelog.node.v1.ChangeMembershipRequest\x1a\x1a.onelog.node.v1.Membership\x12V\n" +
 	"\x12TransferLeadership\x12).onelog.node.v1.TransferLeadershipRequest\x1a\x15.onelog.node.v1.Empty\x12J\n" +
 	"\fEraseReplica\x12#.onelog.node.v1.EraseReplicaRequest\x1a\x15.onelog.node.v1.Empty\x12F\n" +
@@ -3737,7 +3679,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -3766,29 +3708,28 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*ChangeMembershipRequest)(nil),     // 24: onelog.node.v1.ChangeMembershipRequest
 	(*TransferLeadershipRequest)(nil),   // 25: onelog.node.v1.TransferLeadershipRequest
 	(*EraseReplicaRequest)(nil),         // 26: onelog.node.v1.EraseReplicaRequest
-	(*AnnounceAddressRequest)(nil),      // 27: onelog.node.v1.AnnounceAddressRequest
-	(*EraseStoreRequest)(nil),           // 28: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 29: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 30: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 31: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 32: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 33: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 34: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 35: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 36: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 37: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 38: onelog.node.v1.Repair
-	(*EntryBatch)(nil),                  // 39: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 40: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 41: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 42: onelog.node.v1.Checksum
-	nil,                                 // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 44: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 45: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*EraseStoreRequest)(nil),           // 27: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 28: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 29: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 30: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 31: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 32: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 33: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 34: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 35: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 36: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 37: onelog.node.v1.Repair
+	(*EntryBatch)(nil),                  // 38: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 39: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 40: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 41: onelog.node.v1.Checksum
+	nil,                                 // 42: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 43: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 44: onelog.node.v1.RecoveryCondition.ReplicasEntry
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	43, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	42, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	4,  // 2: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	6,  // 3: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	9,  // 4: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
@@ -3805,72 +3746,69 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	1,  // 15: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	4,  // 16: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	20, // 17: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	44, // 18: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	43, // 18: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	22, // 19: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	4,  // 20: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
 	5,  // 21: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
 	7,  // 22: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 23: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	11, // 24: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	4,  // 25: onelog.node.v1.AnnounceAddressRequest.node:type_name -> onelog.node.v1.NodeDescriptor
-	45, // 26: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	31, // 27: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	7,  // 28: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	31, // 29: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 30: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	31, // 31: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	38, // 32: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	35, // 33: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	13, // 34: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	5,  // 35: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	32, // 36: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	19, // 37: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	23, // 38: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	23, // 39: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	7,  // 40: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 41: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	27, // 42: onelog.node.v1.Node.AnnounceAddress:input_type -> onelog.node.v1.AnnounceAddressRequest
-	24, // 43: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	25, // 44: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	26, // 45: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	28, // 46: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	29, // 47: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	30, // 48: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	33, // 49: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	33, // 50: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	40, // 51: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	37, // 52: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	37, // 53: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	34, // 54: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	34, // 55: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	41, // 56: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 57: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	21, // 58: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 59: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 60: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 61: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	7,  // 62: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	3,  // 63: onelog.node.v1.Node.AnnounceAddress:output_type -> onelog.node.v1.Empty
-	11, // 64: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 65: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 66: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 67: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 68: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 69: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 70: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 71: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	36, // 72: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	40, // 73: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	39, // 74: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	40, // 75: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	42, // 76: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	42, // 77: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 78: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	58, // [58:79] is the sub-list for method output_type
-	37, // [37:58] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	44, // 25: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	30, // 26: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	7,  // 27: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	30, // 28: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 29: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	30, // 30: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	37, // 31: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	34, // 32: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	13, // 33: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	5,  // 34: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	31, // 35: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	19, // 36: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	23, // 37: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	23, // 38: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	7,  // 39: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 40: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	24, // 41: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	25, // 42: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	26, // 43: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	27, // 44: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	28, // 45: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	29, // 46: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	32, // 47: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	32, // 48: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	39, // 49: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	36, // 50: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	36, // 51: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	33, // 52: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	33, // 53: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	40, // 54: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 55: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	21, // 56: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 57: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 58: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 59: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	7,  // 60: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	11, // 61: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 62: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 63: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 64: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 65: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 66: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 67: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 68: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	35, // 69: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	39, // 70: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	38, // 71: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	39, // 72: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	41, // 73: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	41, // 74: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 75: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	56, // [56:76] is the sub-list for method output_type
+	36, // [36:56] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -3884,7 +3822,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,7 +24,6 @@ const (
 	Node_Join_FullMethodName                  = "/onelog.node.v1.Node/Join"
 	Node_SetTopology_FullMethodName           = "/onelog.node.v1.Node/SetTopology"
 	Node_GetTopology_FullMethodName           = "/onelog.node.v1.Node/GetTopology"
-	Node_AnnounceAddress_FullMethodName       = "/onelog.node.v1.Node/AnnounceAddress"
 	Node_ChangeMembership_FullMethodName      = "/onelog.node.v1.Node/ChangeMembership"
 	Node_TransferLeadership_FullMethodName    = "/onelog.node.v1.Node/TransferLeadership"
 	Node_EraseReplica_FullMethodName          = "/onelog.node.v1.Node/EraseReplica"
@@ -59,9 +58,6 @@ type NodeClient interface {
 	// SetTopology durably replaces the node's topology if the version is higher.
 	SetTopology(ctx context.Context, in *Topology, opts ...grpc.CallOption) (*Empty, error)
 	GetTopology(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Topology, error)
-	// AnnounceAddress changes a node's addresses in the running topology, so that a metadata group
-	// whose nodes have moved can elect a leader. That leader's controller commits the change.
-	AnnounceAddress(ctx context.Context, in *AnnounceAddressRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ChangeMembership commits one change. The node must lead the shard.
 	ChangeMembership(ctx context.Context, in *ChangeMembershipRequest, opts ...grpc.CallOption) (*Membership, error)
 	// TransferLeadership starts a transfer. The node must lead the shard.
@@ -154,16 +150,6 @@ func (c *nodeClient) GetTopology(ctx context.Context, in *Empty, opts ...grpc.Ca
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Topology)
 	err := c.cc.Invoke(ctx, Node_GetTopology_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *nodeClient) AnnounceAddress(ctx context.Context, in *AnnounceAddressRequest, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Node_AnnounceAddress_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -367,9 +353,6 @@ type NodeServer interface {
 	// SetTopology durably replaces the node's topology if the version is higher.
 	SetTopology(context.Context, *Topology) (*Empty, error)
 	GetTopology(context.Context, *Empty) (*Topology, error)
-	// AnnounceAddress changes a node's addresses in the running topology, so that a metadata group
-	// whose nodes have moved can elect a leader. That leader's controller commits the change.
-	AnnounceAddress(context.Context, *AnnounceAddressRequest) (*Empty, error)
 	// ChangeMembership commits one change. The node must lead the shard.
 	ChangeMembership(context.Context, *ChangeMembershipRequest) (*Membership, error)
 	// TransferLeadership starts a transfer. The node must lead the shard.
@@ -432,9 +415,6 @@ func (UnimplementedNodeServer) SetTopology(context.Context, *Topology) (*Empty, 
 }
 func (UnimplementedNodeServer) GetTopology(context.Context, *Empty) (*Topology, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTopology not implemented")
-}
-func (UnimplementedNodeServer) AnnounceAddress(context.Context, *AnnounceAddressRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method AnnounceAddress not implemented")
 }
 func (UnimplementedNodeServer) ChangeMembership(context.Context, *ChangeMembershipRequest) (*Membership, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeMembership not implemented")
@@ -588,24 +568,6 @@ func _Node_GetTopology_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NodeServer).GetTopology(ctx, req.(*Empty))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Node_AnnounceAddress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AnnounceAddressRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(NodeServer).AnnounceAddress(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Node_AnnounceAddress_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(NodeServer).AnnounceAddress(ctx, req.(*AnnounceAddressRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -874,10 +836,6 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTopology",
 			Handler:    _Node_GetTopology_Handler,
-		},
-		{
-			MethodName: "AnnounceAddress",
-			Handler:    _Node_AnnounceAddress_Handler,
 		},
 		{
 			MethodName: "ChangeMembership",

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"fmt"
 	"os/exec"
 	"slices"
 	"testing"
@@ -27,36 +26,6 @@ func startAtAddresses(t *testing.T, c *clustertest.Cluster, node devcluster.Node
 		status, _ := connections.GetStatus(t.Context(), addresses[0], true)
 		return status.GetState() == nodev1.NodeStatus_STATE_ACTIVE
 	})
-}
-
-func TestSetAddress_ReadmitsAllNodesAtNewAddresses(t *testing.T) {
-	for _, nodeCount := range []int{1, 3} {
-		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
-			t.Parallel()
-			c := clustertest.Start(t, devcluster.Options{NodeCount: nodeCount, ShardCount: 2})
-			c.RequireSuccess("put", "key", "value")
-			for _, node := range c.GetNodes() {
-				require.NoError(t, c.Kill(node.ID))
-			}
-			for index, node := range c.GetNodes() {
-				addresses := devtest.ReserveAddresses(t)
-				startAtAddresses(t, c, node, addresses)
-				c.Endpoints[index] = addresses[0]
-			}
-			for index, address := range c.Endpoints {
-				// At a new address a replica compares its log with both others, so the last change commits the earlier ones.
-				if arguments := []string{"node", "set-address", fmt.Sprint(index + 1), address}; index < nodeCount-1 {
-					c.RequireTimeout("", arguments...)
-				} else {
-					c.RequireSuccess(arguments...)
-				}
-			}
-			for index, node := range c.WaitHealthy().Nodes {
-				require.Equal(t, c.Endpoints[index], node.ClientAddress)
-			}
-			require.Contains(t, c.RequireSuccess("get", "key"), "value")
-		})
-	}
 }
 
 func TestSetAddress_ReadmitsNodesThatExchangedAddresses(t *testing.T) {
