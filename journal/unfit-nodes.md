@@ -26,6 +26,9 @@ Hung reads and lost packets vanish once the node stops leading. It therefore sta
 | Every node probes every peer, and reports the result | Needs a new peer message, and four times the handshakes |
 | A configured address that differs from the registered one is a fault | The registered one may still lead to the node. The difference now counts only until a peer has reached it |
 
+A peer that did not answer first counted as one that could not reach the node. An independent check by a model then made the only serving node of three unready. A single such peer is now no evidence
+(`TestNode_HasNoFaultWhenItsOnlyPeerTakesNoNewConnection`).
+
 **What remains.** A node without free inodes has a fault only once a flush or a new log segment fails. A client address that the peers reach and the clients do not is no fault.
 A node with lost packets stalls its shards for about 3 s each time that it leads again, at most every 11 minutes in the end.
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -24,6 +25,8 @@ const (
 	maxProberCount = 4
 	// failedRoundLimit is the number of consecutive failed rounds that make a fault.
 	failedRoundLimit = 3
+	// probeFailureCode tells a peer that cannot reach the caller from one that the caller cannot reach.
+	probeFailureCode = codes.Aborted
 )
 
 // watchClientAddress maintains health.addressProblem until the store stops.
@@ -35,13 +38,13 @@ func (s *store) watchClientAddress() {
 		interval = transport.ResponseTimeout
 	}
 	for clock.Sleep(s.ctx, interval) == nil {
-		hasPeers, err := s.probeClientAddress()
+		hasEvidence, err := s.probeClientAddress()
 		switch {
 		case err != nil:
 			if interval, failedCount = transport.ResponseTimeout, failedCount+1; failedCount == failedRoundLimit {
 				s.health.addressProblem.CompareAndSwap(nil, new("no peer reaches this node's client address: "+status.Convert(err).Message()))
 			}
-		case hasPeers || len(s.node.LoadTopology().Nodes) == 1:
+		case hasEvidence || len(s.node.LoadTopology().Nodes) == 1:
 			interval, failedCount = consensus.AuditInterval, 0
 			s.health.addressProblem.Store(nil)
 		default:
@@ -51,18 +54,24 @@ func (s *store) watchClientAddress() {
 }
 
 // probeClientAddress asks connected peers until one has reached this process, and otherwise returns the last error.
-func (s *store) probeClientAddress() (hasPeers bool, err error) {
+func (s *store) probeClientAddress() (hasEvidence bool, err error) {
 	topology := s.node.LoadTopology()
 	peers := slices.DeleteFunc(slices.Clone(s.transport.ListPeers()), func(peer *transport.Peer) bool {
 		return peer.IsSuspect() || findDescriptor(topology, peer.GetNodeID()) == nil
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	failedCount := 0
 	for _, peer := range peers[:min(len(peers), maxProberCount)] {
 		if err = s.requestProbe(findDescriptor(topology, peer.GetNodeID())); err == nil {
-			break
+			return true, nil
 		}
+		failedCount++
 	}
-	return len(peers) > 0, err
+	// A single peer that does not answer may have the fault itself.
+	if failedCount == 1 && status.Code(err) != probeFailureCode {
+		return false, nil
+	}
+	return failedCount > 0, err
 }
 
 func (s *store) requestProbe(peer *nodev1.NodeDescriptor) error {
@@ -84,5 +93,8 @@ func (n *Node) probeNode(ctx context.Context, nodeID uint32) error {
 		return nil
 	}
 	caller := rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
-	return n.findCallerAt(ctx, descriptor.ClientAddress, caller)
+	if err := n.findCallerAt(ctx, descriptor.ClientAddress, caller); err != nil {
+		return status.Error(probeFailureCode, status.Convert(err).Message())
+	}
+	return nil
 }

@@ -140,3 +140,16 @@ func TestNode_WithoutPeerConnectionsIsNotHealthy(t *testing.T) {
 		require.True(s.t, followers[0].waitUntilReady().Ready)
 	})
 }
+
+func TestNode_HasNoFaultWhenItsOnlyPeerTakesNoNewConnection(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		followers[1].crashProcess(simdisk.ProcessCrash)
+		stop := s.refuseNewConnections(leader)
+		defer stop()
+		leader.waitForFault("client address")
+		time.Sleep(faultLimit)
+		require.Empty(s.t, followers[0].requireStatus().Problem)
+	})
+}
