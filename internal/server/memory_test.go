@@ -114,7 +114,12 @@ func TestForwarding_KeepsUnknownAcrossAWaitForMemory(t *testing.T) {
 		batch.Requests[0].Idempotency = identity
 		responses, _ := exchangeBatch(t, open(t.Context(), 2), batch, 0)
 		require.Equal(t, request.Unknown, responses[0].Outcome)
-		require.EqualValues(t, 4, attemptCount.Load())
+		// The router gets no history for a write in a session.
+		batch = newBatch(request.Put, 1)
+		batch.Requests[0].Idempotency, batch.Requests[0].Session = nil, &onelogv1.Session{ClientId: 1, Sequence: 1, FirstUnanswered: 1, ExpiresAtMs: 1}
+		responses, _ = exchangeBatch(t, open(t.Context(), 2), batch, 0)
+		require.Equal(t, request.Unknown, responses[0].Outcome, responses[0].Error)
+		require.EqualValues(t, 6, attemptCount.Load())
 		requireNoCharges(t, c)
 	})
 }

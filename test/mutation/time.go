@@ -64,6 +64,6 @@ var timeMutations = []mutation{
 	{
 		name:         "rewind_from_last_entry",
 		replacements: []replacement{{"internal/kv/unlogged_time.go", "last.time != 0", "false"}},
-		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},
+		tests:        []testName{{"internal/kv", "TestObserveClusterTime_ReturnsTheTimeThatWasReachedBeforeAStepBack"}, nameSimulationTest("TestStepBack_RevivesNoRecordOfAnIdleShard")},
 	},
 }
