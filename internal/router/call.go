@@ -31,6 +31,8 @@ const (
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 80 * time.Millisecond
 	maxOverloadRetryCount = 5
+	// maxRenewalDelayCount bounds the wait for the responses to withdrawn attempts.
+	maxRenewalDelayCount = uint8(silenceTimeout / maxRetryDelay)
 	// throttledWriteInterval separates the writes that find out whether a shard is still throttled.
 	throttledWriteInterval = 200 * time.Millisecond
 
@@ -91,15 +93,17 @@ type call struct {
 	failureCount, overloadCount, renewalCount int32
 	// retryDurationMs is 0 unless the router supplies the retry deadline.
 	retryDurationMs uint32
+	// withdrawnCount is 0 unless isUnknown is set only because that many withdrawn attempts have no response yet.
+	withdrawnCount int32
 
 	slot                                  uint16
-	slowShift                             uint8
+	slowShift, renewalDelayCount          uint8
 	isRead, acceptsFollower, refusesRelay bool
 	// hasSession is false for a forwarded request, whose session is already bound to a name.
 	hasSession bool
 	// isRepeatable is false for a write without identity.
 	isRepeatable bool
-	// isUnknown is set once an attempt of a write may have taken effect.
+	// isUnknown is set while an attempt of a write may have taken effect.
 	isUnknown  bool
 	isFinished bool
 	// isHeld is set while the call is beyond the shard's window.
@@ -187,9 +191,24 @@ func (c *call) withdrawUnsent() bool {
 
 // withdrawUnanswered withdraws the current attempt without its response.
 func (c *call) withdrawUnanswered() {
-	if c.withdrawAttempt() && !c.isRead {
+	if c.withdrawAttempt() && !c.isRead && (!c.isUnknown || c.withdrawnCount > 0) {
 		c.isUnknown = true
+		c.withdrawnCount++
 	}
+}
+
+// endWithdrawnAttempt takes the response to a withdrawn attempt, which is nil if its stream has failed.
+func (c *call) endWithdrawnAttempt(response *onelogv1.Response) {
+	if c.withdrawnCount == 0 {
+		return
+	}
+	isRefused := response.GetOutcome() == request.NotApplied && request.IsTransient(response) || response.GetError().GetShardTime() != nil
+	if !isRefused {
+		c.withdrawnCount = 0
+		return
+	}
+	c.withdrawnCount--
+	c.isUnknown = c.withdrawnCount > 0
 }
 
 // getEndReason returns why the call may not continue, or nil.

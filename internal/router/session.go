@@ -61,6 +61,16 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 	return true
 }
 
+// delayRenewal schedules another attempt with the same expiry, if the responses to withdrawn attempts may still allow renewExpiry.
+func (c *call) delayRenewal(response *onelogv1.Response, now time.Duration) (isDelayed bool) {
+	if response.GetError().GetShardTime() == nil || c.withdrawnCount == 0 || c.renewalDelayCount == maxRenewalDelayCount {
+		return false
+	}
+	c.renewalDelayCount++
+	c.response, c.retryAt = response, now+maxRetryDelay
+	return true
+}
+
 // renewEpoch repeats a call that has begun after the shard's time was set back, with its previous expiry. The
 // shard has dropped no result of it before that expiry, so an earlier attempt may have taken effect.
 func (s *shard) renewEpoch(c *call, response *onelogv1.Response, now time.Duration) (isRenewed bool) {

@@ -56,3 +56,50 @@ func TestIdempotentWrite_IsNotRetriedNearItsRetentionUnlessLeadersCheckTheDeadli
 		})
 	}
 }
+
+// Node 1 holds the first attempt until the client has moved the call to node 2, which refuses its expiry.
+func TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused(t *testing.T) {
+	const sessionExpired = onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED
+	refuseAttempt := func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 2) }
+	for name, test := range map[string]struct {
+		answerWithdrawn                    servertest.Handler
+		isSecondUnknown, isRenewalExpected bool
+	}{
+		"refused":                 {answerWithdrawn: refuseAttempt, isRenewalExpected: true},
+		"another attempt unknown": {answerWithdrawn: refuseAttempt, isSecondUnknown: true},
+		"applied":                 {answerWithdrawn: servertest.Attempt.Apply},
+		"unknown":                 {answerWithdrawn: func(a servertest.Attempt) { a.Fail(request.Unknown, notLeader, 2) }},
+		"unanswered":              {answerWithdrawn: func(servertest.Attempt) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, f fixture) {
+				shardTime, withdrawn := &onelogv1.ShardTime{TimeMs: 1 << 50}, make(chan servertest.Attempt, 1)
+				f.SetHandler(func(a servertest.Attempt) {
+					if !a.IsWrite() || a.Request.Session.ExpiresAtMs > shardTime.TimeMs {
+						servertest.NewLeaderHandler(2)(a)
+						return
+					}
+					if a.NodeID == 1 {
+						withdrawn <- a
+						return
+					}
+					select {
+					case first := <-withdrawn:
+						time.AfterFunc(300*time.Millisecond, func() { test.answerWithdrawn(first) })
+						if test.isSecondUnknown {
+							a.Fail(request.Unknown, unavailable, 2)
+							return
+						}
+					default:
+					}
+					a.Reply(&onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{Code: sessionExpired, ShardTime: shardTime}})
+				})
+				if response := f.sendWrite(1, 10*time.Second); test.isRenewalExpected {
+					requireAppliedBy(t, 2, response)
+				} else {
+					requireFailure(t, request.Unknown, sessionExpired, response)
+				}
+			})
+		})
+	}
+}

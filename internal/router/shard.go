@@ -234,6 +234,7 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 	switch {
 	case s.router.isClosed.Load():
 	case !a.isCurrent():
+		c.endWithdrawnAttempt(response)
 		// Every attempt of a read lies within its call, so the first result counts.
 		if c.isRead && !c.isFinished && response.GetOutcome() == request.Applied {
 			c.withdrawAttempt()
@@ -245,6 +246,7 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 	default:
 		if response == nil {
 			c.withdrawUnanswered()
+			c.endWithdrawnAttempt(nil)
 			response = request.NewRefusal(0, source.getFailure())
 		} else {
 			c.withdrawAttempt()
@@ -265,10 +267,10 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
 		}
-		return s.renewExpiry(c, response.GetError().GetShardTime(), now) || s.renewEpoch(c, response, now)
+		return s.renewExpiry(c, response.GetError().GetShardTime(), now) || s.renewEpoch(c, response, now) || c.delayRenewal(response, now)
 	}
 	if response.Outcome != request.NotApplied && !c.isRead {
-		c.isUnknown = true
+		c.isUnknown, c.withdrawnCount = true, 0
 	}
 	if c.isUnknown && !c.isRepeatable {
 		return false

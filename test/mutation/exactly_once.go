@@ -50,6 +50,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/router", "TestForwarding_RelaysNoRequestTwice"}},
 	},
 	{
+		name:         "withdrawn_attempt_counts_as_refused",
+		replacements: []replacement{{"internal/router/call.go", "if !isRefused {", "if !isRefused && false {"}},
+		tests:        []testName{{"internal/router", "TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused"}},
+	},
+	{
 		name:         "renewal_ignores_suspension",
 		replacements: []replacement{{"internal/router/session.go", "c.includeSuspension(now, time.Now().UnixMilli())", ""}},
 		tests:        []testName{{"internal/router", "TestRenewExpiry_CountsASuspensionAfterTheStartOfTheCall"}},

@@ -37,16 +37,14 @@ func TestClockStep_RepeatsNoPaymentAndFailsNoClient(t *testing.T) {
 	ctx, writer, load := devtest.NewContext(t), c.NewClient(), c.StartLoad()
 	requirePayment := func(isTokenExpected bool) {
 		t.Helper()
-		// The read goes first and finds the leader. A write that the client withdraws from a former leader has an
-		// unknown attempt, and may then not take the time of a step.
+		record, err := writer.Increment(ctx, "{acct}/balance", 100, client.WithIdempotencyKey("payment"))
+		require.NoError(t, err)
+		require.EqualValues(t, 100, record.Counter)
 		if _, err := writer.Get(ctx, "{acct}/token"); isTokenExpected {
 			require.NoError(t, err)
 		} else {
 			require.ErrorIs(t, err, client.ErrNotFound)
 		}
-		record, err := writer.Increment(ctx, "{acct}/balance", 100, client.WithIdempotencyKey("payment"))
-		require.NoError(t, err)
-		require.EqualValues(t, 100, record.Counter)
 		// After a step, a session write whose first attempt had an unknown outcome stays unknown.
 		// TestAcceptClock_FailsNoConcurrentSessionWrite checks in simulated time that no other write fails.
 		devtest.WaitUntil(t, "a session write", func() bool {
