@@ -13,7 +13,9 @@ A test hid this by first writing through every node.
 Sending the epochs with the routing was rejected, because a node knows only those of its own shards. A count of steps in the topology would miss a start of all nodes.
 
 **What remains.** A replica measures the age from when it applied the rewind, or from its own start. An older call still ends as unknown.
-The test first began its calls 100 ms after the step, and failed in 7 of 61 schedules. It now waits until every replica has applied the rewind.
+
+**A mistake on the way.** The test begins its calls 100 ms after a write that follows the step, and failed in 7 of 61 schedules. Commit 19de2df made it wait for 10 s, which hid the cause: a node dated each request
+up to 250 ms early, and so before a follower had applied the rewind. It now dates a request 50 to 100 ms early. The test has its original timing again, and passes with 100 of 100 schedules.
 
 **Test.** `TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall`.
 

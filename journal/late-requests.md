@@ -17,7 +17,7 @@ The shard ignored a record that it still stored, executed the request, and overw
 ## Fix
 
 - A record counts until it expires, whenever the call started. The promise was always "at least" the retention.
-- A node dates a request from its headers, less the pauses of its process in the last 5 s of running time. A timer of 250 ms measures those. A request that was in a socket during a longer pause than the grace
+- A node dates a request from its headers, or from [before the pauses](request-dates-after-a-pause.md) of its process in the last 5 s of running time. A timer measures those. A request that was in a socket during a longer pause than the grace
   period has therefore passed its retry deadline, and ends as unknown.
 - A stream's request without a retry deadline keeps its result for as long as its client may retry: its timeout, and at most 55 minutes.
 - An attempt that arrives when its own record may have expired ends as unknown even if it finds a record, because that can be a later write's.

@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// A request that was in a socket during a pause of the process is read within pauseSampleCount intervals of running time.
+// A request is read within one interval of running time, or within pauseSampleCount-1 if it was in a socket during a pause of the process.
 const (
-	pauseSampleInterval = 250 * time.Millisecond
-	pauseSampleCount    = 20
+	pauseSampleInterval = 50 * time.Millisecond
+	pauseSampleCount    = 100
+	// maxSampleGap tells a pause from the latency of the timer.
+	maxSampleGap = 2 * pauseSampleInterval
 )
 
 // pauseMeter measures for how long the process has recently not run. One goroutine adds samples.
@@ -16,8 +18,8 @@ type pauseMeter struct {
 	// samples is a ring of uptimes, whose oldest has the index next.
 	samples [pauseSampleCount]time.Duration
 	next    int
-	// expectedAt is the uptime of the latest sample, had there been no pause since the oldest.
-	expectedAt atomic.Int64
+	// earliestArrival is the result of getEarliestArrival.
+	earliestArrival atomic.Int64
 }
 
 func newPauseMeter() *pauseMeter {
@@ -31,12 +33,24 @@ func newPauseMeter() *pauseMeter {
 // addSample runs at least pauseSampleInterval after its previous call.
 func (m *pauseMeter) addSample(now time.Duration) {
 	m.samples[m.next], m.next = now, (m.next+1)%pauseSampleCount
-	m.expectedAt.Store(int64(m.samples[m.next] + (pauseSampleCount-1)*pauseSampleInterval))
+	runningCount := 0
+	for runningCount < pauseSampleCount-1 && m.getSample(runningCount+1)-m.getSample(runningCount) <= maxSampleGap {
+		runningCount++
+	}
+	// The requests of the last interval before the first pause, or before now, may be unread.
+	m.earliestArrival.Store(int64(m.getSample(0) + time.Duration(runningCount-1)*pauseSampleInterval))
 }
 
-// getEarliestArrival returns the uptime at which a request that is read now may have reached its socket: the present, less the
-// recent pauses. It includes a pause that has just ended, because it does not depend on a sample after it.
-func (m *pauseMeter) getEarliestArrival() time.Duration { return time.Duration(m.expectedAt.Load()) }
+// getSample counts index from the oldest sample.
+func (m *pauseMeter) getSample(index int) time.Duration {
+	return m.samples[(m.next+index)%pauseSampleCount]
+}
+
+// getEarliestArrival returns a lower bound of the uptime at which a request that is read now has reached its socket. That precedes
+// every recent pause, also one that has just ended, because it does not depend on a sample after it.
+func (m *pauseMeter) getEarliestArrival() time.Duration {
+	return time.Duration(m.earliestArrival.Load())
+}
 
 func (s *Server) samplePauses() {
 	timer := time.NewTimer(pauseSampleInterval)

@@ -16,15 +16,33 @@ func TestPauseMeter_DatesRequestsBeforeRecentPauses(t *testing.T) {
 		}
 	}
 	runFor(3)
-	require.Equal(t, now, meter.getEarliestArrival())
+	beforePause := now - pauseSampleInterval
+	require.Equal(t, beforePause, meter.getEarliestArrival())
 
-	pausedAt := now
 	now += time.Minute
-	require.Equal(t, pausedAt, meter.getEarliestArrival(), "before the first sample after the pause")
+	require.Equal(t, beforePause, meter.getEarliestArrival(), "before the first sample after the pause")
 	runFor(1)
 	now += time.Hour
 	runFor(pauseSampleCount - 2)
-	require.Equal(t, now-time.Minute-time.Hour, meter.getEarliestArrival())
+	require.Equal(t, beforePause, meter.getEarliestArrival())
 	runFor(2)
-	require.Equal(t, now, meter.getEarliestArrival())
+	require.Equal(t, now-pauseSampleInterval, meter.getEarliestArrival())
+}
+
+func TestPauseMeter_DatesNoRequestAfterItsArrival(t *testing.T) {
+	for gap, unreadSampleCount := range map[time.Duration]int{
+		pauseSampleInterval: 1, maxSampleGap: 1, maxSampleGap + 1: pauseSampleCount - 1, time.Minute: pauseSampleCount - 1,
+	} {
+		for earlierSampleCount := range 2 * pauseSampleCount {
+			meter, arrivedAt := newPauseMeter(), time.Duration(0)
+			for range earlierSampleCount {
+				arrivedAt += pauseSampleInterval
+				meter.addSample(arrivedAt)
+			}
+			for index := range unreadSampleCount {
+				meter.addSample(arrivedAt + gap + time.Duration(index)*pauseSampleInterval)
+				require.LessOrEqual(t, meter.getEarliestArrival(), arrivedAt, "sample %d after a gap of %v", index, gap)
+			}
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
@@ -47,8 +46,7 @@ func TestStepBack_RevivesNoRecordOfAnIdleShard(t *testing.T) {
 func TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.rewindShardTime()
-		// The age of the epoch counts from when a replica applies the rewind, and any of them may lead after the stall.
-		time.Sleep(2 * consensus.AuditInterval)
+		time.Sleep(100 * time.Millisecond)
 		for _, machine := range s.nodes {
 			machine.stallDisk(4*time.Second, isLogFile)
 		}
