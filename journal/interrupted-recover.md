@@ -12,8 +12,7 @@ The fence's topology also excluded every store that had joined since.
   same rule, which is safe because all are logs of one Raft history. It also polls the nodes that only the fenced stores know, and first stops an excluded store that still runs.
 - A shard that was installed on only some of its new voters has a newer membership, but no newer data. `Membership.origin` names the copied log, so such a replica ranks as its source does.
 - A second check by a model killed the command later. Shards that were installed on both survivors had elected leaders, so the repeated command skipped them, and 16 to 23 of 128 increments were lost, although those shards had
-  refused every write. A replica now also ranks as its source while its membership has never had a write quorum, and such a shard is recovered again if a fenced store has a later log. A counter in the topology reveals a
-  `set-replicas` that lowered the quorum meanwhile. I first wanted to compare the shard's highest version, but a delete does not raise it.
+  refused every write. Such a shard is now recovered again. [The first rule for that was wrong](recovered-shard-histories.md).
 - The fence has two phases. Every survivor checks it, and only then does any store it.
 - The lead that `recover` fences before it knows that its copies fit in `TMPDIR` was true. It now compares the free space with the largest shard before the fence, and bounds the concurrent copies by it.
   My first estimate was the size of the tables, and a test with a value of zeros passed the check and then ran out of space. The size now comes from the tables' uncompressed keys and values.
@@ -22,13 +21,13 @@ The fence's topology also excluded every store that had joined since.
 |---|---|
 | A durable prepared fence that stops the lost stores until it is committed or dropped | Not built. Some node commits first. If it then fails, a prepared node cannot tell that from no commit, so the lost stores must wait for it or for a repeated command. That is the same outage as with a late fence, and it needs a third state and its own exit |
 | Revoke a fence when no shard is installed yet | Rejected: the proof needs every survivor, and after a partial installation it needs a fence per shard |
-| Read fenced stores, and check before storing | Chosen. No interruption loses a write of a shard whose recovered membership could take none |
+| Read fenced stores, and check before storing | Chosen |
 
 **What remains.** If the command dies between two nodes' writes of the fence, and the lost nodes serve while all nodes with the fence are down, they stop when one returns. The shards are then unavailable
 until `recover` is repeated. The new voters must be unfenced nodes, so the command refuses if none runs. A store that an earlier release has fenced stays unreadable.
-A recovered shard that could take writes keeps its history, and so does every shard once all have leaders, because the controller then erases the fenced stores. That is the [remainder of lost nodes that serve](lost-nodes.md).
+Every shard keeps its history once all have leaders, because the controller then erases the fenced stores. That is the [remainder of lost nodes that serve](lost-nodes.md).
 
 **Cost.** One more round of calls, which takes 1 s if the lost nodes hang. A fenced node replays its log once more. A shard from a fenced store raises its versions by the Unix time in microseconds, because a
 recovered membership that has been lost meanwhile may have used those after the usual gap.
 
-**Tests.** `TestRecover_ReplacesARecoveredShardOnlyIfItHasTakenNoWrite`, `TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption`, `TestRecover_FencesNothingUnlessEverySurvivorAgrees` and `TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory` in the simulation.
+**Tests.** `TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption`, `TestRecover_FencesNothingUnlessEverySurvivorAgrees` and `TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory` in the simulation.

@@ -85,23 +85,11 @@ func (s *recoverySurvey) addStore(descriptor *nodev1.NodeDescriptor, status *nod
 		if int(replica.ShardId) >= len(s.Shards) {
 			continue
 		}
-		s.candidates[replica.ShardId] = append(s.candidates[replica.ShardId], newCandidate(s.Topology, descriptor, status, replica))
+		s.candidates[replica.ShardId] = append(s.candidates[replica.ShardId], newCandidate(descriptor, status, replica))
 		if report := &s.Shards[replica.ShardId]; replica.Membership.GetVersion() > report.Membership.GetVersion() {
 			report.Membership = replica.Membership
 		}
 	}
-}
-
-// hasNewerFencedLog reports whether a recovered shard that serves should be recovered again, because it has taken
-// no write and a fenced store has. The new voters must leave too few of the present ones for a majority.
-func (s *recoverySurvey) hasNewerFencedLog(shardID uint32) bool {
-	membership := s.Shards[shardID].Membership
-	if chosen, _ := chooseCandidate(s.candidates[shardID], true); membership.GetOrigin() == nil || !chosen.isFenced ||
-		!planner.IsSuperseded(chosen.Status.Membership.GetVersion(), membership.Version) {
-		return false
-	}
-	nodeIDs := chooseNodes(s.Survey, shardID)
-	return !planner.HasMajority(membership, func(member *nodev1.Member) bool { return !slices.Contains(nodeIDs, member.NodeId) })
 }
 
 // stopUnfencedStores returns nil only if there are none. Their logs may still grow, so the plan needs a new survey.

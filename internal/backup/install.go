@@ -106,7 +106,7 @@ func (i installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc)
 	}
 	return readShardFile(i.source, i.shardID, io.Discard, func(receive snapshot.ReceiveFunc) error {
 		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
-			state.Membership = i.membership
+			state.Membership, state.IsUnmodifiedCopy = i.membership, i.membership.Origin != nil
 			// Lost writes may have deleted keys, so the fence is no longer valid.
 			state.LastVersion, state.ImportFence = state.LastVersion+i.versionGap, nil
 		}, send)

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,28 +62,4 @@ func TestPlanFromSurvey_ChoosesHigherReplicaIDsThanAllEarlierRecoveries(t *testi
 		second := planMembership(planMembership(nil))
 		require.Greater(t, planMembership(nil).Members[0].ReplicaId, second.NextReplicaId)
 	})
-}
-
-func TestGetHistoryPosition_IsThatOfTheSourceOnlyWithoutAPossibleWrite(t *testing.T) {
-	for name, test := range map[string]struct {
-		voterCount               int
-		unappliedCount, revision uint64
-		isSource                 bool
-	}{
-		"too few voters":        {voterCount: 3, unappliedCount: 1, isSource: true},
-		"write quorum":          {voterCount: 4},
-		"unapplied entries":     {voterCount: 3, unappliedCount: 2},
-		"changed replica count": {voterCount: 2, revision: 2},
-	} {
-		membership := &nodev1.Membership{
-			Version: planner.RecoveryGap + 1, Members: slices.Repeat([]*nodev1.Member{{}}, test.voterCount),
-			Origin: &nodev1.RecoveryOrigin{MembershipVersion: 1, Index: 10, HistoryTerm: 2, HistoryIndex: 10, ReplicaCount: 5},
-		}
-		expected := historyPosition{membership.Version, 3, 20}
-		if test.isSource {
-			expected = historyPosition{1, 2, 10}
-		}
-		replica := &nodev1.ReplicaStatus{Membership: membership, LastTerm: 3, LastIndex: 20, AppliedIndex: 20 - test.unappliedCount}
-		require.Equal(t, expected, getHistoryPosition(&nodev1.Topology{ReplicaCountRevision: test.revision}, replica), name)
-	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,8 @@ type ShardRecovery struct {
 	source     candidate
 	membership *nodev1.Membership
 	versionGap uint64
+	// isServing is set for an outdated copy that has a running majority.
+	isServing bool
 }
 
 // BlockedShard is not recovered, because the replica with its most recent log is damaged.
@@ -144,7 +147,7 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 		}
 		recovery, err = planFromSurvey(ctx, survey, options, isPlanSuperseded, verifiedFiles)
 		switch {
-		case errors.Is(err, errNodeNotRunning) || errors.Is(err, errNodeStarting):
+		case errors.Is(err, errNodeNotRunning) || errors.Is(err, errNodeStarting) || errors.Is(err, errVotersChanging):
 			return err
 		case err != nil || len(recovery.Shards) == 0:
 			return retry.MarkPermanent(err)
@@ -172,17 +175,28 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		return nil, err
 	}
 	recovery := &Recovery{Shards: []ShardRecovery{}, survey: sources, backup: options.Backup, lostStoreIDs: listLostStores(survey, lostNodeIDs)}
+	omitsDamaged := backup != nil || options.DiscardsDamaged
 	for index := range survey.Shards {
 		shardID, report := uint32(index), &survey.Shards[index]
-		if hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded) && !sources.hasNewerFencedLog(shardID) {
-			continue
+		isServing := hasRunningMajority(survey, shardID) && (shardID != keyspace.MetadataShard || !isPlanSuperseded)
+		if isServing {
+			if isOutdated, err := sources.isOutdatedCopy(ctx, shardID, backup, omitsDamaged); err != nil {
+				return nil, err
+			} else if !isOutdated {
+				continue
+			}
 		}
 		if err := checkNodesAreLost(survey, shardID, lostNodeIDs); err != nil {
 			return nil, err
 		}
-		shard := ShardRecovery{ShardID: shardID, Source: SourceTopology, NodeIDs: chooseNodes(survey, shardID)}
+		shard := ShardRecovery{ShardID: shardID, Source: SourceTopology, NodeIDs: chooseNodes(survey, shardID), isServing: isServing}
 		if len(shard.NodeIDs) == 0 {
 			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
+		}
+		if isServing {
+			if err := checkMajoritiesIntersect(shardID, report, shard.NodeIDs); err != nil {
+				return nil, err
+			}
 		}
 		if shardID != keyspace.MetadataShard {
 			source, err := chooseSource(ctx, shardID, sources.candidates[shardID], backup, options.DiscardsDamaged)
@@ -191,7 +205,14 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			}
 			if source.Status.Membership == nil {
 				recovery.BlockedShards = append(recovery.BlockedShards, BlockedShard{shardID, source.NodeID})
+				if isServing {
+					// The controller would erase the source once the other shards are recovered.
+					return nil, recovery.CheckBlockedShards()
+				}
 				continue
+			}
+			if err := checkSingleHistory(source, sources.candidates[shardID], omitsDamaged); err != nil {
+				return nil, err
 			}
 			shard.setSource(source, backup)
 		}
@@ -206,7 +227,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		// The time covers a shard whose memberships have all been lost. In microseconds it outruns the gaps of earlier recoveries.
 		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().UnixMicro())))
 		if shardID != keyspace.MetadataShard {
-			shard.membership.Origin = shard.source.newOrigin(survey.Topology)
+			shard.membership.Origin = shard.source.newOrigin()
 			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
 		}
 		recovery.Shards = append(recovery.Shards, shard)
@@ -346,9 +367,13 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, dire
 		return fmt.Errorf("fence the lost stores: %w", err)
 	}
 	shards := make(map[uint32]ShardRecovery)
-	var shardIDs []uint32
+	var servingIDs, leaderlessIDs []uint32
 	for _, shard := range r.Shards {
-		shards[shard.ShardID], shardIDs = shard, append(shardIDs, shard.ShardID)
+		if shards[shard.ShardID] = shard; shard.isServing {
+			servingIDs = append(servingIDs, shard.ShardID)
+		} else {
+			leaderlessIDs = append(leaderlessIDs, shard.ShardID)
+		}
 	}
 	defer client.RequestRepair(ctx)
 	getNodeIDs := func(shardID uint32) []uint32 {
@@ -359,7 +384,7 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, dire
 		return shard.NodeIDs
 	}
 	var blockedMutex sync.Mutex
-	return cluster.ForEachShard(ctx, shardIDs, getNodeIDs, installsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
+	recoverUnlessDamaged := func(ctx context.Context, shardID uint32) error {
 		if err := r.recoverShard(ctx, client, shards[shardID], scratch); errors.Is(err, errSourceDamaged) {
 			// The other shards do not depend on this one.
 			blockedMutex.Lock()
@@ -369,7 +394,19 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, dire
 			return fmt.Errorf("recover shard %d: %w", shardID, err)
 		}
 		return nil
-	})
+	}
+	// The controller erases the fenced stores once every shard has a leader, so the shards without one come last.
+	doneCount := 0
+	reportProgress := func(int, int) {
+		if doneCount++; onProgress != nil {
+			onProgress(doneCount, len(r.Shards))
+		}
+	}
+	blockedCount := len(r.BlockedShards)
+	if err := cluster.ForEachShard(ctx, servingIDs, getNodeIDs, installsPerNode, reportProgress, recoverUnlessDamaged); err != nil || len(r.BlockedShards) > blockedCount {
+		return cmp.Or(err, r.CheckBlockedShards())
+	}
+	return cluster.ForEachShard(ctx, leaderlessIDs, getNodeIDs, installsPerNode, reportProgress, recoverUnlessDamaged)
 }
 
 func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, shard ShardRecovery, scratch *scratchSpace) error {

@@ -27,65 +27,30 @@ type candidate struct {
 	sizeBytes uint64
 }
 
-// historyPosition orders the copies of a shard by the writes that they hold.
-type historyPosition struct {
-	// A recovery raises membershipVersion by planner.RecoveryGap, and terms are comparable only between two recoveries.
-	membershipVersion, term, index uint64
-}
-
-func newCandidate(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, nodeStatus *nodev1.NodeStatus, replica *nodev1.ReplicaStatus) candidate {
+func newCandidate(descriptor *nodev1.NodeDescriptor, nodeStatus *nodev1.NodeStatus, replica *nodev1.ReplicaStatus) candidate {
 	return candidate{
-		Replica: planner.Replica{NodeID: descriptor.Id, Status: replica}, position: getHistoryPosition(topology, replica),
+		Replica: planner.Replica{NodeID: descriptor.Id, Status: replica}, position: getHistoryPosition(replica),
 		address: descriptor.ClientAddress, isFenced: nodeStatus.IsFenced,
 		// The memtables lack the entries that are not applied yet, and the log has all that are not flushed.
 		sizeBytes: nodeStatus.LargestShardBytes + max(replica.MemtableBytes, replica.UnflushedBytes),
 	}
 }
 
-// getHistoryPosition ranks a recovered replica without a write of its own as its source, so that a later state of that source replaces it.
-func getHistoryPosition(topology *nodev1.Topology, replica *nodev1.ReplicaStatus) historyPosition {
-	switch membership, origin := replica.Membership, replica.Membership.GetOrigin(); {
-	case membership == nil:
-		// The replica is not loaded. A recovery raises replica IDs as it raises versions.
-		return historyPosition{replica.ReplicaId, replica.LastTerm, replica.LastIndex}
-	case origin != nil && (origin.Index == replica.LastIndex || hasRefusedAllWrites(topology, replica)):
-		return historyPosition{origin.MembershipVersion, origin.HistoryTerm, origin.HistoryIndex}
-	default:
-		return historyPosition{membership.Version, replica.LastTerm, replica.LastIndex}
-	}
-}
-
-// hasRefusedAllWrites reports whether a recovered replica's log ends before its shard had a quorum for writes. Only a
-// change of the replica count lowers that quorum. One unapplied entry cannot be both a further voter and a write.
-func hasRefusedAllWrites(topology *nodev1.Topology, replica *nodev1.ReplicaStatus) bool {
-	return !replica.Membership.HasWriteQuorum(int(replica.Membership.Origin.ReplicaCount)) &&
-		replica.Membership.Origin.ReplicaCountRevision == topology.ReplicaCountRevision && replica.LastIndex <= replica.AppliedIndex+1
-}
-
 // newOrigin describes a copy of the candidate.
-func (c candidate) newOrigin(topology *nodev1.Topology) *nodev1.RecoveryOrigin {
-	return &nodev1.RecoveryOrigin{
-		Index: c.Status.LastIndex, ReplicaCountRevision: topology.ReplicaCountRevision, ReplicaCount: uint32(topology.GetEffectiveReplicaCount(c.Status.ShardId)),
-		MembershipVersion: c.position.membershipVersion, HistoryTerm: c.position.term, HistoryIndex: c.position.index,
-	}
+func (c candidate) newOrigin() *nodev1.RecoveryOrigin {
+	return &nodev1.RecoveryOrigin{MembershipVersion: c.position.membershipVersion, HistoryTerm: c.position.term, HistoryIndex: c.position.index}
 }
 
 // chooseCandidate returns the candidate that Raft would elect: the one whose last entry has the highest term,
 // and then the highest index. Among equal logs it prefers an intact copy, and then a running replica.
 // With omitsDamaged it omits damaged replicas, whose copy would fail.
 func chooseCandidate(candidates []candidate, omitsDamaged bool) (chosen candidate, found bool) {
-	var newestVersion uint64
-	for _, c := range candidates {
-		newestVersion = max(newestVersion, c.position.membershipVersion)
-	}
-	current := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool {
-		return planner.IsSuperseded(c.position.membershipVersion, newestVersion) || omitsDamaged && c.Status.Damage != ""
-	})
+	current := slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return omitsDamaged && c.Status.Damage != "" })
 	if len(current) == 0 {
 		return candidate{}, false
 	}
 	return slices.MaxFunc(current, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.position.term, b.position.term), cmp.Compare(a.position.index, b.position.index),
+		return cmp.Or(a.position.compareTo(b.position),
 			cmp.Compare(a.getPreference(), b.getPreference()), cmp.Compare(a.Status.Membership.GetVersion(), b.Status.Membership.GetVersion()))
 	}), true
 }
@@ -105,7 +70,6 @@ func (c candidate) getPreference() int {
 type backupSource struct {
 	directory Directory
 	manifest  *Manifest
-	topology  *nodev1.Topology
 	// isOfEarlierCluster is set if the cluster was restored from the backup, which began a new history.
 	isOfEarlierCluster bool
 	// verifiedFiles outlives one attempt to plan.
@@ -119,7 +83,7 @@ func loadBackupSource(topology *nodev1.Topology, options RecoveryOptions, verifi
 		return nil, err
 	}
 	digest, err := manifest.computeDigest()
-	return &backupSource{*options.Backup, manifest, topology, bytes.Equal(digest, topology.Restore.GetManifestDigest()), verifiedFiles}, err
+	return &backupSource{*options.Backup, manifest, bytes.Equal(digest, topology.Restore.GetManifestDigest()), verifiedFiles}, err
 }
 
 // readCandidate reads only the first chunk of a shard's file.
@@ -139,8 +103,11 @@ func (b *backupSource) readCandidate(ctx context.Context, shardID uint32) (candi
 	if b.isOfEarlierCluster || membership == nil {
 		membership = &nodev1.Membership{}
 	}
-	status := &nodev1.ReplicaStatus{ShardId: shardID, LastIndex: state.Index, AppliedIndex: state.Index, LastTerm: state.Term, Membership: membership}
-	return candidate{Replica: planner.Replica{Status: status}, position: getHistoryPosition(b.topology, status), isBackup: true}, nil
+	status := &nodev1.ReplicaStatus{
+		ShardId: shardID, LastIndex: state.Index, LastTerm: state.Term, Membership: membership,
+		IsUnmodifiedCopy: state.IsUnmodifiedCopy && !b.isOfEarlierCluster,
+	}
+	return candidate{Replica: planner.Replica{Status: status}, position: getHistoryPosition(status), isBackup: true}, nil
 }
 
 func (b *backupSource) verifyFile(ctx context.Context, shardID uint32) error {

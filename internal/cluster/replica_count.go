@@ -25,10 +25,7 @@ func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.Set
 		if err := options.Validate(nodeCount); err != nil {
 			return err
 		}
-		if plan.Topology.ReplicaCount != request.ReplicaCount {
-			plan.Topology.ReplicaCount = request.ReplicaCount
-			plan.Topology.ReplicaCountRevision++
-		}
+		plan.Topology.ReplicaCount = request.ReplicaCount
 		planner.Retarget(plan)
 		return nil
 	})

@@ -32,6 +32,8 @@ type State struct {
 	expiries expiryRange
 	// effectCount counts the effects that this State has applied.
 	effectCount uint64
+	// isUnmodifiedCopy is set from a recovery until the first effect.
+	isUnmodifiedCopy bool
 	// lastVersion is the highest version of any record, deleted ones included.
 	lastVersion uint64
 	// importFence is immutable, or nil.
@@ -56,6 +58,8 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		importFence: applied.ImportFence,
 		sessions:    sessions,
 		graceBounds: applied.GraceBounds,
+
+		isUnmodifiedCopy: applied.IsUnmodifiedCopy,
 	}, nil
 }
 
@@ -67,6 +71,7 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	s.expiries.dropExpired(s.time.Deadline)
 	for reader.readEffect(&next) {
 		s.effectCount++
+		s.isUnmodifiedCopy = false
 		switch next.tag {
 		case tagResult:
 			s.sessions.applyResult(&next, s.time.Deadline)
@@ -101,6 +106,9 @@ func (s *State) GetShardTime() shardtime.Time { return s.time }
 // GetEffectCount changes with every entry that has more than a time.
 func (s *State) GetEffectCount() uint64 { return s.effectCount }
 
+// IsUnmodifiedCopy reports whether no effect has been applied since recover installed the state.
+func (s *State) IsUnmodifiedCopy() bool { return s.isUnmodifiedCopy }
+
 // GetMemtableSize returns the bytes that the memtables hold.
 func (s *State) GetMemtableSize() int {
 	if s.frozen == nil {
@@ -122,6 +130,8 @@ func (s *State) Export() *nodev1.AppliedState {
 		ImportFence:    s.importFence,
 		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
+
+		IsUnmodifiedCopy: s.isUnmodifiedCopy,
 	}
 }
 

@@ -106,6 +106,7 @@ func (s *Shard) ExportState() *nodev1.AppliedState {
 func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	status := s.Group.GetStatus()
 	status.WriteCount, status.ReadCount = s.writeCount, s.readCount
+	status.IsUnmodifiedCopy = s.state.IsUnmodifiedCopy() && !s.hasUnappliedEffects()
 	return status
 }
 

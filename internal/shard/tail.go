@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -9,6 +10,12 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/memtable"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+func (s *Shard) hasUnappliedEffects() bool {
+	return slices.ContainsFunc(s.GetUnappliedEntries(), func(entry *raftpb.Entry) bool {
+		return entry.GetType() == raftpb.EntryNormal && kv.HasEffects(entry.Data)
+	})
+}
 
 // ExportLogTail returns the state after the last entry of the log, and memtables
 // with the records of the unapplied entries, which precede the replica's own. It

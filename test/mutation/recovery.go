@@ -11,18 +11,28 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "unused_copy_outranks_its_source",
-		replacements: []replacement{{"internal/backup/source.go", "case origin != nil && (", "case origin != nil && false && ("}},
+		replacements: []replacement{{"internal/backup/history.go", "case replica.IsUnmodifiedCopy:", "case false:"}},
 		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
 	},
 	{
 		name:         "recovered_shard_with_writes_replaced",
-		replacements: []replacement{{"internal/backup/source.go", "replica.Membership.Origin.ReplicaCountRevision == topology.ReplicaCountRevision &&", ""}},
-		tests:        []testName{{"internal/backup", "TestGetHistoryPosition_IsThatOfTheSourceOnlyWithoutAPossibleWrite"}},
+		replacements: []replacement{{"internal/kv/state.go", "s.isUnmodifiedCopy = false", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites")},
 	},
 	{
 		name:         "recovered_shard_without_writes_kept",
-		replacements: []replacement{{"internal/backup/recover.go", " && !sources.hasNewerFencedLog(shardID)", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardOnlyIfItHasTakenNoWrite/false")},
+		replacements: []replacement{{"internal/backup/history.go", "if current.Status.IsUnmodifiedCopy {", "if false {"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/without_a_write_quorum")},
+	},
+	{
+		name:         "fenced_store_erased_before_its_copy",
+		replacements: []replacement{{"internal/backup/recover.go", "= shard; shard.isServing {", "= shard; false {"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/after_a_second_interruption")},
+	},
+	{
+		name:         "replaced_voters_keep_a_majority",
+		replacements: []replacement{{"internal/backup/history.go", "[:len(nodeIDs)/2+1]", ""}},
+		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},
 	},
 	{
 		name:         "running_store_asks_no_node",

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/backup"
-	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -131,47 +131,85 @@ func TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory(t *testing.T) {
 	})
 }
 
-// The command is killed when it has installed the metadata group and the first data shard, which then elect leaders.
-func TestRecover_ReplacesARecoveredShardOnlyIfItHasTakenNoWrite(t *testing.T) {
-	for _, takesWrite := range []bool{false, true} {
-		t.Run(fmt.Sprint(takesWrite), func(t *testing.T) {
-			options := newOptions().keepMarkers()
-			options.shardCount = 6
-			runIdleCluster(t, options, func(s *simulation) {
-				survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
-				s.applyOnAny(newPut(key, "old"), s.nodes...)
-				time.Sleep(time.Second)
-				s.crashNodes(simdisk.ProcessCrash, lost...)
-				s.monitor.allowRecovery(lost...)
-				ctx, kill := context.WithCancel(s.newAdminContext())
-				defer kill()
-				admin := s.requireAdminClient(s.adminDialer.Dial)
-				_, err := backup.Recover(ctx, admin, newRecoveryOptions(lost...), backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, func(int, int) {
-					if shards := admin.TakeSurvey(ctx).Shards; shards[0].Membership.Version > planner.RecoveryGap && shards[testedShard].Membership.Origin != nil {
-						kill()
-					}
-				})
-				require.Error(s.t, err)
-				s.requireLinearizableValue(key, "old", survivors...)
-				expected := "lost side"
-				if takesWrite {
-					expected = "recovered side"
-					s.setReplicaCount(2)
-					s.applyOnAny(newPut(key, expected), survivors...)
-					s.setReplicaCount(5)
-				}
-				s.crashNodes(simdisk.ProcessCrash, survivors...)
-				for _, machine := range lost {
-					machine.startProcess()
-				}
-				s.applyOnAny(newPut(key, "lost side"), lost...)
-				s.startNodes()
-				s.waitUntilFenced(rejoinLimit, lost...)
-				s.monitor.allowRecovery()
-				require.NoError(s.t, s.recoverShards(admin))
-				s.monitor.allowRecovery()
-				s.requireLinearizableValue(key, expected, s.nodes...)
-			})
+// interruptRecoveryAt kills a command that has done all that it can without a copy of one shard.
+func (s *simulation) interruptRecoveryAt(shard uint32, lost ...*simNode) {
+	ctx, kill := context.WithCancel(s.newAdminContext())
+	defer kill()
+	scratch := simdisk.New(1)
+	scratch.SetHook(func(operation simdisk.Operation) error {
+		if strings.Contains(operation.Path, fmt.Sprintf("shard-%05d", shard)) && ctx.Err() == nil {
+			time.Sleep(20 * time.Second)
+			kill()
+		}
+		return nil
+	})
+	_, err := backup.Recover(ctx, s.requireAdminClient(s.adminDialer.Dial), newRecoveryOptions(lost...), backup.Directory{FS: scratch.Mount(), Path: "/"}, nil)
+	require.Error(s.t, ctx.Err(), "the command has ended with %v", err)
+}
+
+// runForkedShard interrupts a recovery that has installed testedShard on two survivors, and calls useRecovered.
+// The three lost nodes then acknowledge the value "lost side" and become fenced, before repeatRecovery is called.
+func runForkedShard(t *testing.T, useRecovered, repeatRecovery func(s *simulation, key []byte)) {
+	options := newOptions().keepMarkers()
+	options.shardCount = 3
+	runIdleCluster(t, options, func(s *simulation) {
+		survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.ProcessCrash, lost...)
+		s.monitor.allowRecovery(lost...)
+		s.interruptRecoveryAt(uint32(options.shardCount), lost...)
+		s.requireLinearizableValue(key, "old", survivors...)
+		useRecovered(s, key)
+		s.crashNodes(simdisk.ProcessCrash, survivors...)
+		for _, machine := range lost {
+			machine.startProcess()
+		}
+		s.applyOnAny(newPut(key, "lost side"), lost...)
+		s.startNodes()
+		s.waitUntilFenced(rejoinLimit, lost...)
+		s.monitor.allowRecovery()
+		repeatRecovery(s, key)
+	})
+}
+
+func requireLostSideAfterRecovery(s *simulation, key []byte) {
+	require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial)))
+	s.monitor.allowRecovery()
+	s.requireLinearizableValue(key, "lost side", s.nodes...)
+}
+
+func TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite(t *testing.T) {
+	t.Run("without_a_write_quorum", func(t *testing.T) {
+		runForkedShard(t, func(*simulation, []byte) {}, requireLostSideAfterRecovery)
+	})
+	t.Run("after_a_write_quorum", func(t *testing.T) {
+		runForkedShard(t, func(s *simulation, _ []byte) {
+			s.setReplicaCount(2)
+			s.setReplicaCount(5)
+		}, requireLostSideAfterRecovery)
+	})
+	t.Run("after_a_second_interruption", func(t *testing.T) {
+		runForkedShard(t, func(*simulation, []byte) {}, func(s *simulation, key []byte) {
+			s.interruptRecoveryAt(testedShard)
+			s.monitor.allowRecovery()
+			requireLostSideAfterRecovery(s, key)
 		})
-	}
+	})
+}
+
+func TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites(t *testing.T) {
+	runForkedShard(t, func(s *simulation, key []byte) {
+		s.setReplicaCount(2)
+		s.applyOnAny(newPut(key, "recovered side"), s.nodes[:2]...)
+		s.setReplicaCount(5)
+	}, func(s *simulation, key []byte) {
+		admin, lost := s.requireAdminClient(s.adminDialer.Dial), s.nodes[2:]
+		require.ErrorContains(s.t, s.recoverShards(admin), "nodes [3 4 5] may have writes that it lacks")
+		s.crashNodes(simdisk.ProcessCrash, lost...)
+		require.NoError(s.t, s.recoverShards(admin, lost...))
+		s.monitor.allowRecovery()
+		s.startNodes()
+		s.requireLinearizableValue(key, "recovered side", s.nodes...)
+	})
 }

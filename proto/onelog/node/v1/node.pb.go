@@ -514,10 +514,8 @@ type Topology struct {
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
 	// The client addresses that the nodes of lost_store_ids had. They outlive the nodes' removal.
 	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
-	// Grows with each change of replica_count.
-	ReplicaCountRevision uint64 `protobuf:"varint,61,opt,name=replica_count_revision,json=replicaCountRevision,proto3" json:"replica_count_revision,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -639,13 +637,6 @@ func (x *Topology) GetLostAddresses() []string {
 		return x.LostAddresses
 	}
 	return nil
-}
-
-func (x *Topology) GetReplicaCountRevision() uint64 {
-	if x != nil {
-		return x.ReplicaCountRevision
-	}
-	return 0
 }
 
 // ValidReplicas revokes each replica of a shard whose ID is below next_replica_id
@@ -912,16 +903,11 @@ type RecoveryOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of a membership under which that log's last write was made.
 	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	// The log's last index. A replica with the same last index has no entry of its own.
-	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The end of the log under that membership. A later recovery may have added entries, but no write.
-	HistoryTerm  uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
-	HistoryIndex uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
-	// Topology.replica_count_revision at the recovery, and the count that then decided the shard's write quorum.
-	ReplicaCountRevision uint64 `protobuf:"varint,5,opt,name=replica_count_revision,json=replicaCountRevision,proto3" json:"replica_count_revision,omitempty"`
-	ReplicaCount         uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	HistoryTerm   uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
+	HistoryIndex  uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryOrigin) Reset() {
@@ -961,13 +947,6 @@ func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
 	return 0
 }
 
-func (x *RecoveryOrigin) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
 func (x *RecoveryOrigin) GetHistoryTerm() uint64 {
 	if x != nil {
 		return x.HistoryTerm
@@ -978,20 +957,6 @@ func (x *RecoveryOrigin) GetHistoryTerm() uint64 {
 func (x *RecoveryOrigin) GetHistoryIndex() uint64 {
 	if x != nil {
 		return x.HistoryIndex
-	}
-	return 0
-}
-
-func (x *RecoveryOrigin) GetReplicaCountRevision() uint64 {
-	if x != nil {
-		return x.ReplicaCountRevision
-	}
-	return 0
-}
-
-func (x *RecoveryOrigin) GetReplicaCount() uint32 {
-	if x != nil {
-		return x.ReplicaCount
 	}
 	return 0
 }
@@ -1029,8 +994,11 @@ type AppliedState struct {
 	// Releases that lack the fields drop them, so no checksum of replicas covers them.
 	FirstExpiryMs uint64 `protobuf:"varint,30,opt,name=first_expiry_ms,json=firstExpiryMs,proto3" json:"first_expiry_ms,omitempty"`
 	LastExpiryMs  uint64 `protobuf:"varint,31,opt,name=last_expiry_ms,json=lastExpiryMs,proto3" json:"last_expiry_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No effect has been applied since recover installed this copy of membership.origin.
+	// Releases that lack the field drop it, so no checksum of replicas covers it.
+	IsUnmodifiedCopy bool `protobuf:"varint,60,opt,name=is_unmodified_copy,json=isUnmodifiedCopy,proto3" json:"is_unmodified_copy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -1173,6 +1141,13 @@ func (x *AppliedState) GetLastExpiryMs() uint64 {
 		return x.LastExpiryMs
 	}
 	return 0
+}
+
+func (x *AppliedState) GetIsUnmodifiedCopy() bool {
+	if x != nil {
+		return x.IsUnmodifiedCopy
+	}
+	return false
 }
 
 // GraceBound covers the idempotency records whose grace period is at least grace_ms, and below
@@ -1565,9 +1540,11 @@ type ReplicaStatus struct {
 	// What the replica cannot read until it is repaired. Without a membership, it has not loaded its state.
 	Damage string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The shard refuses writes that add data, because no live majority has disk space.
-	LacksSpace    bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksSpace bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	// AppliedState.is_unmodified_copy holds, and no unapplied entry has an effect.
+	IsUnmodifiedCopy bool `protobuf:"varint,60,opt,name=is_unmodified_copy,json=isUnmodifiedCopy,proto3" json:"is_unmodified_copy,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1771,6 +1748,13 @@ func (x *ReplicaStatus) GetDamage() string {
 func (x *ReplicaStatus) GetLacksSpace() bool {
 	if x != nil {
 		return x.LacksSpace
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetIsUnmodifiedCopy() bool {
+	if x != nil {
+		return x.IsUnmodifiedCopy
 	}
 	return false
 }
@@ -3358,7 +3342,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xf1\x04\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xc1\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3375,8 +3359,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
-	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\x124\n" +
-	"\x16replica_count_revision\x18= \x01(\x04R\x14replicaCountRevision\"\x87\x01\n" +
+	"\x0elost_addresses\x18< \x03(\tR\rlostAddressesJ\x04\b=\x10>\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
@@ -3397,14 +3380,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x126\n" +
-	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\xf8\x01\n" +
+	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\x99\x01\n" +
 	"\x0eRecoveryOrigin\x12-\n" +
-	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
+	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x124\n" +
-	"\x16replica_count_revision\x18\x05 \x01(\x04R\x14replicaCountRevision\x12#\n" +
-	"\rreplica_count\x18\x06 \x01(\rR\freplicaCount\"\xae\x05\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xdc\x05\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -3426,7 +3406,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vterm_starts\x18\x14 \x03(\v2\x19.onelog.node.v1.TermStartR\n" +
 	"termStarts\x12&\n" +
 	"\x0ffirst_expiry_ms\x18\x1e \x01(\x04R\rfirstExpiryMs\x12$\n" +
-	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\"Q\n" +
+	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\x12,\n" +
+	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -3450,7 +3431,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
 	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeId\"\x90\a\n" +
+	" \x01(\rR\fprobedNodeId\"\xbe\a\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3487,7 +3468,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"divergence\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
-	"lacksSpace\"\xe8\t\n" +
+	"lacksSpace\x12,\n" +
+	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\"\xe8\t\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +

@@ -130,7 +130,6 @@ func (m *Topology) CloneVT() *Topology {
 	r.Restore = m.Restore.CloneVT()
 	r.FormatVersion = m.FormatVersion
 	r.ReservedFormatVersion = m.ReservedFormatVersion
-	r.ReplicaCountRevision = m.ReplicaCountRevision
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -270,11 +269,8 @@ func (m *RecoveryOrigin) CloneVT() *RecoveryOrigin {
 	}
 	r := new(RecoveryOrigin)
 	r.MembershipVersion = m.MembershipVersion
-	r.Index = m.Index
 	r.HistoryTerm = m.HistoryTerm
 	r.HistoryIndex = m.HistoryIndex
-	r.ReplicaCountRevision = m.ReplicaCountRevision
-	r.ReplicaCount = m.ReplicaCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -303,6 +299,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.RewindBound = m.RewindBound.CloneVT()
 	r.FirstExpiryMs = m.FirstExpiryMs
 	r.LastExpiryMs = m.LastExpiryMs
+	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -480,6 +477,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Divergence = m.Divergence
 	r.Damage = m.Damage
 	r.LacksSpace = m.LacksSpace
+	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
 	if rhs := m.MatchIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1224,9 +1222,6 @@ func (this *Topology) EqualVT(that *Topology) bool {
 			return false
 		}
 	}
-	if this.ReplicaCountRevision != that.ReplicaCountRevision {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1369,19 +1364,10 @@ func (this *RecoveryOrigin) EqualVT(that *RecoveryOrigin) bool {
 	if this.MembershipVersion != that.MembershipVersion {
 		return false
 	}
-	if this.Index != that.Index {
-		return false
-	}
 	if this.HistoryTerm != that.HistoryTerm {
 		return false
 	}
 	if this.HistoryIndex != that.HistoryIndex {
-		return false
-	}
-	if this.ReplicaCountRevision != that.ReplicaCountRevision {
-		return false
-	}
-	if this.ReplicaCount != that.ReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1488,6 +1474,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.LastExpiryMs != that.LastExpiryMs {
+		return false
+	}
+	if this.IsUnmodifiedCopy != that.IsUnmodifiedCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1726,6 +1715,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.LacksSpace != that.LacksSpace {
+		return false
+	}
+	if this.IsUnmodifiedCopy != that.IsUnmodifiedCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2755,13 +2747,6 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplicaCountRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCountRevision))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
 	if len(m.LostAddresses) > 0 {
 		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LostAddresses[iNdEx])
@@ -3133,16 +3118,6 @@ func (m *RecoveryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReplicaCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.ReplicaCountRevision != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCountRevision))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.HistoryIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryIndex))
 		i--
@@ -3152,11 +3127,6 @@ func (m *RecoveryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryTerm))
 		i--
 		dAtA[i] = 0x18
-	}
-	if m.Index != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
-		i--
-		dAtA[i] = 0x10
 	}
 	if m.MembershipVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipVersion))
@@ -3195,6 +3165,18 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnmodifiedCopy {
+		i--
+		if m.IsUnmodifiedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LastExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExpiryMs))
@@ -3641,6 +3623,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnmodifiedCopy {
+		i--
+		if m.IsUnmodifiedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LacksSpace {
 		i--
@@ -5415,9 +5409,6 @@ func (m *Topology) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ReplicaCountRevision != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicaCountRevision))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5519,20 +5510,11 @@ func (m *RecoveryOrigin) SizeVT() (n int) {
 	if m.MembershipVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipVersion))
 	}
-	if m.Index != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
-	}
 	if m.HistoryTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryTerm))
 	}
 	if m.HistoryIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryIndex))
-	}
-	if m.ReplicaCountRevision != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCountRevision))
-	}
-	if m.ReplicaCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5604,6 +5586,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.LastExpiryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastExpiryMs))
+	}
+	if m.IsUnmodifiedCopy {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5802,6 +5787,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LacksSpace {
+		n += 3
+	}
+	if m.IsUnmodifiedCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7510,25 +7498,6 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
-			}
-			m.ReplicaCountRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8146,25 +8115,6 @@ func (m *RecoveryOrigin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
-			}
-			m.Index = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTerm", wireType)
@@ -8199,44 +8149,6 @@ func (m *RecoveryOrigin) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
-			}
-			m.ReplicaCountRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
-			}
-			m.ReplicaCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8710,6 +8622,26 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnmodifiedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9923,6 +9855,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnmodifiedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14550,25 +14502,6 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, stringValue)
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
-			}
-			m.ReplicaCountRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15183,25 +15116,6 @@ func (m *RecoveryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
-			}
-			m.Index = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Index |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTerm", wireType)
@@ -15236,44 +15150,6 @@ func (m *RecoveryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCountRevision", wireType)
-			}
-			m.ReplicaCountRevision = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCountRevision |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCount", wireType)
-			}
-			m.ReplicaCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicaCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15744,6 +15620,26 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnmodifiedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16973,6 +16869,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnmodifiedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// A recovery forks a shard's history: the lost nodes can extend the old one until they learn of the fence.
+// A later recovery keeps whichever history has grown since the fork, and refuses if both have.
+
+var errVotersChanging = errors.New("its voters are changing")
+
+// historyPosition orders the copies of a shard by the writes that they hold.
+type historyPosition struct {
+	// A recovery raises membershipVersion by planner.RecoveryGap, and terms are comparable only between two recoveries.
+	membershipVersion, term, index uint64
+}
+
+func (p historyPosition) isSupersededBy(other historyPosition) bool {
+	return planner.IsSuperseded(p.membershipVersion, other.membershipVersion)
+}
+
+func (p historyPosition) compareTo(other historyPosition) int {
+	if p.isSupersededBy(other) || other.isSupersededBy(p) {
+		return cmp.Compare(p.membershipVersion, other.membershipVersion)
+	}
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
+}
+
+func getForkPosition(origin *nodev1.RecoveryOrigin) historyPosition {
+	return historyPosition{origin.GetMembershipVersion(), origin.GetHistoryTerm(), origin.GetHistoryIndex()}
+}
+
+// getHistoryPosition ranks a recovered replica without a write of its own as its source, so that a later state of that source replaces it.
+func getHistoryPosition(replica *nodev1.ReplicaStatus) historyPosition {
+	switch membership := replica.Membership; {
+	case membership == nil:
+		// The replica is not loaded. A recovery raises replica IDs as it raises versions.
+		return historyPosition{replica.ReplicaId, replica.LastTerm, replica.LastIndex}
+	case replica.IsUnmodifiedCopy:
+		return getForkPosition(membership.Origin)
+	default:
+		return historyPosition{membership.Version, replica.LastTerm, replica.LastIndex}
+	}
+}
+
+// checkSingleHistory returns an error if a replica of an earlier history has entries that kept lacks.
+func checkSingleHistory(kept candidate, replicas []candidate, omitsDamaged bool) error {
+	origin := kept.Status.Membership.GetOrigin()
+	fork := getForkPosition(origin)
+	var nodeIDs []uint32
+	for _, replica := range replicas {
+		// The recovery that began kept's history has already discarded the damaged replicas of running nodes.
+		if !replica.position.isSupersededBy(kept.position) || replica.Status.Damage != "" && (omitsDamaged || !replica.isFenced) {
+			continue
+		}
+		// Only the last fork is recorded, and only a fenced store can have passed an earlier one.
+		isForkUnknown := origin == nil || replica.position.isSupersededBy(fork)
+		if isForkUnknown && replica.isFenced || !isForkUnknown && replica.position.compareTo(fork) > 0 {
+			nodeIDs = append(nodeIDs, replica.NodeID)
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("shard %d has two histories: it has taken writes since its recovery, and nodes %v may have writes that it lacks; nothing was changed: "+
+		"to continue without theirs, stop those nodes, keep their data directories, and name them in --lost-nodes", kept.Status.ShardId, nodeIDs)
+}
+
+// isOutdatedCopy reports whether a shard with a running majority must be recovered again, because it has
+// taken no write since its recovery, and a more recent copy exists. backup may be nil.
+func (s *recoverySurvey) isOutdatedCopy(ctx context.Context, shardID uint32, backup *backupSource, omitsDamaged bool) (bool, error) {
+	membership, replicas := s.Shards[shardID].Membership, s.candidates[shardID]
+	if membership.GetOrigin() == nil {
+		return false, nil
+	}
+	isOfOtherHistory := func(c candidate) bool { return planner.IsSuperseded(c.Status.ReplicaId, membership.NextReplicaId) }
+	current, _ := chooseCandidate(slices.DeleteFunc(slices.Clone(replicas), func(c candidate) bool { return isOfOtherHistory(c) || c.Status.Membership == nil }), false)
+	isMoreRecent := func(c candidate) bool {
+		return isOfOtherHistory(c) && c.position.compareTo(current.position) > 0 && (c.Status.Damage == "" || !omitsDamaged)
+	}
+	if current.Status.IsUnmodifiedCopy {
+		if slices.ContainsFunc(replicas, isMoreRecent) {
+			return true, nil
+		}
+		if backup != nil {
+			if source, err := chooseSource(ctx, shardID, []candidate{current}, backup, true); err == nil && isMoreRecent(source) {
+				return true, nil
+			}
+		}
+	}
+	return false, checkSingleHistory(current, replicas, omitsDamaged)
+}
+
+// checkMajoritiesIntersect returns an error unless each majority of nodeIDs replaces a replica of each majority of the
+// shard's voters. The shard then cannot commit an entry once the new membership can, or the reverse.
+func checkMajoritiesIntersect(shardID uint32, report *planner.ShardReport, nodeIDs []uint32) error {
+	isVoter := func(nodeID uint32) bool {
+		member := planner.FindMember(report.Membership, nodeID)
+		return member != nil && !member.Learner
+	}
+	// This majority replaces the fewest voters.
+	voterIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint32) bool { return !isVoter(nodeID) })
+	majorityIDs := append(slices.DeleteFunc(slices.Clone(nodeIDs), isVoter), voterIDs...)[:len(nodeIDs)/2+1]
+	// An entry that no replica has applied may add a voter.
+	var lastIndex, appliedIndex uint64
+	for _, member := range report.Membership.Members {
+		replica := report.FindReplica(member)
+		lastIndex, appliedIndex = max(lastIndex, replica.GetLastIndex()), max(appliedIndex, replica.GetAppliedIndex())
+	}
+	if lastIndex > appliedIndex || planner.HasMajority(report.Membership, func(member *nodev1.Member) bool { return !slices.Contains(majorityIDs, member.NodeId) }) {
+		return fmt.Errorf("shard %d has a more recent copy, but %w; nothing was changed: repeat the command when onelog status shows no move of that shard", shardID, errVotersChanging)
+	}
+	return nil
+}
