@@ -36,7 +36,7 @@ executes at once on another node. In the second, only that repeat is sent at tim
 at the same times, so they act alike in both. The second must execute, or no key could ever be forgotten. So the first executes too.
 
 Exactly this remains: the request reaches the node after the record's retention, and the shard after the record's expiry. A kernel's accept queue, and a stream that the node has stopped reading, count as outside, and so does a suspended machine.
-A longer grace period moves the bound, and only a time in the request removes it.
+A longer grace period moves the bound, and only a time in the request removes it. `test/repro/delayed_request_applies_again.py` shows it.
 
 ## Cost
 

@@ -1,0 +1,27 @@
+"""Three nodes that restart together take the time of two whose clocks are 8 s ahead, so a TTL ends early. With --control, no node restarts."""
+import sys
+import time
+
+from clock_cluster import ClockCluster, run_scenario
+from cluster import require
+
+TTL_S, MAJORITY, MINORITY = 30, range(3), range(3, 5)
+
+
+def restart_majority(cluster: ClockCluster):
+    cluster.restart_with_offset(0)
+    cluster.set_wall_offset(MINORITY, 8)
+    time.sleep(1)
+    # The slew would take over two hours to reach the same state.
+    result = cluster.run_command("accept-clock")
+    require(result.returncode == 0, f"accept-clock: {result.stderr.strip()}")
+    time.sleep(1)
+    start_time = cluster.put_with_ttl("lease", TTL_S)
+    if "--control" not in sys.argv:
+        cluster.kill_nodes(MAJORITY)
+        cluster.start_nodes(MAJORITY)
+    duration_s = cluster.wait_until_absent("lease", 2 * TTL_S) - start_time
+    return duration_s < TTL_S, f"the lease ended after {duration_s:.3f} s, expected at least {TTL_S} s"
+
+
+run_scenario(ClockCluster, restart_majority)
