@@ -34,6 +34,10 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		response := decodeResult(stored, fingerprint, index)
 		// An imported record names no grace period.
 		response.IsPastRetention = callStart+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
+		// The caller may have sent this write before. That transmission can outlast the record, and then apply.
+		if response.IsPastRetention && stored.Version > 1 && response.Outcome != request.Applied {
+			return &onelogv1.Response{Outcome: request.Unknown, Error: request.NewPastRetentionError()}
+		}
 		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {

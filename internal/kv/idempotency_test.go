@@ -47,6 +47,27 @@ func TestIdempotency_CountsARecordUntilItExpires(t *testing.T) {
 	}
 }
 
+func TestIdempotency_DeclinesNoCallWhoseEarlierTransmissionCanStillApply(t *testing.T) {
+	for _, laterDelta := range []int64{-1, -2} {
+		shard := newTimedShard(t)
+		startDebit := func(delta int64) *onelogv1.Request {
+			call := shard.startCall("debit", delta, shortRetentionMs)
+			call.Operations[0].Min = new(int64(0))
+			return call
+		}
+		decline := shard.applyAttempt(0, startDebit(-1))
+		require.Equal(t, onelogv1.Outcome_OUTCOME_CONDITION_FAILED, decline.Outcome)
+		shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
+		require.Equal(t, decline.Outcome, shard.applyAttempt(0, startDebit(-1)).Outcome)
+		requireError(t, shard.applyAttempt(0, startDebit(-2)), request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+
+		shard.now += minGraceMs
+		delayed := startDebit(laterDelta)
+		requireError(t, shard.applyAttempt(0, startDebit(laterDelta)), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+		require.Equal(t, 100+laterDelta, shard.applyAttempt(1, delayed).Results[0].Counter)
+	}
+}
+
 func TestIdempotency_GivesNoCallTheResultOfALaterWrite(t *testing.T) {
 	for _, laterDelta := range []int64{1, 100} {
 		shard := newTimedShard(t)

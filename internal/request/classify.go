@@ -122,6 +122,12 @@ func NewTooLargeError(quantity string, actual, limit int) *onelogv1.Error {
 	return NewError(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, "%s is %d, which exceeds the limit of %d", quantity, actual, limit)
 }
 
+// NewPastRetentionError returns the error of an unknown outcome within the grace period of an idempotency key.
+func NewPastRetentionError() *onelogv1.Error {
+	return NewError(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+		"the call started after the retention of the idempotency key, so an unanswered attempt can execute when the stored result expires")
+}
+
 // NewMissingIdentityError returns the error for a write that needs an identity.
 func NewMissingIdentityError() *onelogv1.Error {
 	return NewInvalidError("an increment, compare-and-set, conditional write or transaction needs an identity: " +

@@ -241,8 +241,7 @@ func getBackoff(failureCount int32, limit time.Duration) time.Duration {
 // unless every attempt gets the same refusal.
 func KeepUnknown(response *onelogv1.Response) {
 	if response.IsPastRetention {
-		*response = onelogv1.Response{Id: response.Id, Outcome: request.Unknown, Error: request.NewError(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
-			"the call started after the retention of the idempotency key, so an unanswered attempt can execute when the stored result expires")}
+		*response = onelogv1.Response{Id: response.Id, Outcome: request.Unknown, Error: request.NewPastRetentionError()}
 	}
 	if response.Error != nil {
 		// The caller must not renew the session.
