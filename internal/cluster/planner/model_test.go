@@ -64,6 +64,8 @@ type model struct {
 	// locations is indexed by store ID.
 	locations   map[uint64]string
 	lastStoreID uint64
+	// hasFailedPoll is true for the IDs of nodes that some poll has found not serving.
+	hasFailedPoll map[uint32]bool
 	// holdsSnapshots keeps learners empty.
 	holdsChanges, holdsSnapshots bool
 	actionCounts                 map[Kind]int
@@ -72,6 +74,7 @@ type model struct {
 
 func newModel(t require.TestingT, nodeCount, shardCount, replicaCount int) *model {
 	m := &model{t: t, now: time.Unix(1, 0), nodes: make(map[uint32]*modelNode), actionCounts: make(map[Kind]int), locations: make(map[uint64]string)}
+	m.hasFailedPoll = make(map[uint32]bool)
 	m.plan = &adminv1.Plan{Topology: &nodev1.Topology{ClusterId: 7, ClusterName: "model", Version: BootstrapVersion, ReplicaCount: uint32(replicaCount), NextNodeId: 1}}
 	topology := m.plan.Topology
 	topology.FormatVersion = format.CurrentVersion
@@ -354,11 +357,12 @@ func (m *model) checkRemoval(action Action, removed *nodev1.Member, next *nodev1
 	if removed.Learner || node == nil || wasReplaced || node.state != nodev1.NodeStatus_STATE_ACTIVE || node.descriptor.StoreId != removed.StoreId || node.replicas[id] == nil {
 		return
 	}
-	// The voter of a dead or draining node may leave for a learner that has its data.
+	// The voter of a dead or draining node that was down may leave for a learner that has its data.
 	hasData := func(member *nodev1.Member) bool {
 		return member.Learner && slices.Contains(m.shards[id].copiedReplicaIDs, member.ReplicaId)
 	}
-	if FindNode(action.Topology, removed.NodeId).GetState() != nodev1.NodeDescriptor_STATE_ACTIVE && slices.ContainsFunc(next.Members, hasData) {
+	isLeaving := FindNode(action.Topology, removed.NodeId).GetState() != nodev1.NodeDescriptor_STATE_ACTIVE
+	if isLeaving && m.hasFailedPoll[removed.NodeId] && slices.ContainsFunc(next.Members, hasData) {
 		replicaCount--
 	}
 	require.GreaterOrEqual(m.t, countVoters(next), replicaCount, "voters of shard %d", id)
@@ -375,6 +379,11 @@ func (m *model) startPolls(planner *Planner) []Poll {
 
 // finishPolls reads and commits the plan as the reconciler does.
 func (m *model) finishPolls(planner *Planner, polls []Poll) {
+	for _, poll := range polls {
+		if !IsServing(poll.Node, poll.Status) {
+			m.hasFailedPoll[poll.Node.Id] = true
+		}
+	}
 	planner.Update(m.plan, polls, m.now)
 	if proposed := planner.RecordDowntimes(planner.ProposePlan(m.now), m.now); proposed != nil {
 		m.plan = proposed

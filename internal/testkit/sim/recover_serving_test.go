@@ -81,3 +81,27 @@ func TestRecover_InstallsNothingOnAFullSurvivor(t *testing.T) {
 		s.startNodes()
 	})
 }
+
+// The third recovery sees no membership, and takes the shard from the backup.
+func TestRecover_RaisesTheMembershipVersionInThreeSuccessiveRecoveries(t *testing.T) {
+	options := newOptions()
+	options.replicaCount, options.shardCount = 2, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		admin, directory := s.requireAdminClient(s.adminDialer.Dial), s.createBackup()
+		var previousVersion uint64
+		for _, lostCount := range []int{1, 1, 2} {
+			var lost []*simNode
+			for _, nodeID := range admin.TakeSurvey(s.ctx).Topology.Shards[testedShard].NodeIds[:lostCount] {
+				lost = append(lost, s.nodes[nodeID-1])
+			}
+			s.loseMajority(lost...)
+			s.startNodes()
+			_, err := s.recoverWithOptions(backup.RecoveryOptions{Backup: directory})
+			require.NoError(s.t, err)
+			version := admin.TakeSurvey(s.ctx).Shards[testedShard].Membership.GetVersion()
+			require.Greater(s.t, version, previousVersion)
+			previousVersion = version
+			s.waitUntilHealthy()
+		}
+	})
+}
