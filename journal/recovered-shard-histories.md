@@ -32,4 +32,4 @@ Two histories with writes cannot be merged.
 
 **Cost.** One store to a field per applied effect. The refusal is conservative: a fenced store's later entries may be only elections, and a store from before an earlier fork cannot be compared.
 
-**Tests.** `TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite` and `TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites` in the simulation, and `TestPlanFromSurvey_KeepsTheWritesOfEachHistory`.
+**Tests.** `TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite`, `TestRecover_ReplacesARecoveredShardByAMoreRecentBackupUnlessItHasAWrite` and `TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites` in the simulation, and `TestPlanFromSurvey_KeepsTheWritesOfEachHistory`.

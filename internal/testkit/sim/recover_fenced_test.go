@@ -205,6 +205,10 @@ func TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites(t *testing.T) {
 		s.setReplicaCount(5)
 	}, func(s *simulation, key []byte) {
 		admin, lost := s.requireAdminClient(s.adminDialer.Dial), s.nodes[2:]
+		// The restarted survivors may not have applied their write at first.
+		require.ErrorContains(s.t, s.recoverShards(admin), "nodes [3 4 5] may have writes that it lacks")
+		s.requireLinearizableValue(key, "recovered side", s.nodes[:2]...)
+		time.Sleep(5 * time.Second)
 		require.ErrorContains(s.t, s.recoverShards(admin), "nodes [3 4 5] may have writes that it lacks")
 		s.crashNodes(simdisk.ProcessCrash, lost...)
 		require.NoError(s.t, s.recoverShards(admin, lost...))
@@ -212,4 +216,39 @@ func TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites(t *testing.T) {
 		s.startNodes()
 		s.requireLinearizableValue(key, "recovered side", s.nodes...)
 	})
+}
+
+func TestRecover_ReplacesARecoveredShardByAMoreRecentBackupUnlessItHasAWrite(t *testing.T) {
+	for _, expected := range []string{"backup", "write"} {
+		t.Run(expected, func(t *testing.T) {
+			runIdleCluster(t, newOptions(), func(s *simulation) {
+				survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
+				s.applyOnAny(newPut(key, "old"), s.nodes...)
+				time.Sleep(time.Second)
+				s.crashNodes(simdisk.ProcessCrash, survivors...)
+				s.applyOnAny(newPut(key, "backup"), lost...)
+				options := newRecoveryOptions(lost...)
+				options.Backup = s.createBackup()
+				s.loseMajority(lost...)
+				for _, machine := range survivors {
+					machine.startProcess()
+				}
+				_, err := s.recoverWithOptions(newRecoveryOptions(lost...))
+				require.NoError(s.t, err)
+				s.requireLinearizableValue(key, "old", survivors...)
+				if expected == "write" {
+					s.setReplicaCount(2)
+					s.applyOnAny(newPut(key, expected), survivors...)
+					s.setReplicaCount(5)
+				}
+				time.Sleep(5 * time.Second)
+				s.monitor.allowRecovery()
+				_, err = s.recoverWithOptions(options)
+				require.NoError(s.t, err)
+				s.monitor.allowRecovery()
+				s.requireLinearizableValue(key, expected, survivors...)
+				s.startNodes()
+			})
+		})
+	}
 }
