@@ -37,6 +37,10 @@ It took one survey, in which a starting node has no replicas. It now repeats unt
 A replica with a marker that has missed a removal counts the removed voter. Counting the newer membership would weaken the check for a marker on an earlier machine: three of five other voters witness a start
 elsewhere, and after one of them is removed, two handshakes of four need not meet a witness. That needs another proof.
 
+A second attempt found a counterexample instead. R starts on another machine and compares with X, D and E. Leader D removes X, and commits a write with R and E. D and E stop, and R returns to its first machine and directory.
+The other two voters know the removal, but never met R's second process, so with R they would elect a leader without the write. They observe exactly what they do if R was merely down.
+A fix must pass the removed voter's evidence on with the removal, which changes the membership entry.
+
 A floor also stays unreachable if no subset suffices without the learner, as during a rebuild with three replicas.
 
 Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndIncludesALateNode`.

@@ -34,6 +34,10 @@ A second check by a model found that `recover` still took such nodes for lost wi
 
 Another empty volume at the same location, or a data directory that is renamed away, gives the same observations as a replaced disk. No rule can rebuild one and refuse the other.
 
+`test/repro/exchanged_volumes_in_turn.py` shows it. Until its last step, every node observes five disks that are replaced in turn, during which the cluster must accept writes. That step then deletes
+every directory that has the last ones. The shards refuse requests, and give no old value. In a run that kept those directories and put them back afterwards, all 60 increments were read without a command.
+Only a command for each replaced disk would exclude the case, at the cost of the automatic rebuild.
+
 ## Cost
 
 A replacement at another path, mount point or file system type needs one command. So does one during the upgrade, before a controller of this release has seen the node ready.
