@@ -27,7 +27,7 @@ type Census struct {
 	// AnswerCount endpoints have answered for the cluster, and SilentEndpoints for none.
 	AnswerCount     int
 	SilentEndpoints []string
-	// These are client addresses, as in onelogv1.Routing. LostAddresses includes the former addresses.
+	// These are client addresses, as in onelogv1.Routing.
 	NodeAddresses, LostAddresses, ReusedAddresses []string
 }
 
