@@ -301,8 +301,8 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "revoked_replica_activates",
-		replacements: []replacement{{"internal/node/replicas.go", "IsRevoked(hosted.GetShard(), hosted.GetID())", "IsRevoked(hosted.GetShard(), 1<<63)"}},
-		tests:        []testName{nameSimulationTest("TestFormerStores_GiveNoAnswerFromOldCopiesWithoutRecordedPositions")},
+		replacements: []replacement{{"internal/node/replicas.go", "hosted.suspended || w.isRevoked(hosted)", "hosted.suspended"}},
+		tests:        []testName{nameSimulationTest("TestFormerStores_StopServingWhenTheyLearnOfTheirRemoval"), nameSimulationTest("TestFormerStores_GiveNoAnswerFromOldCopiesWithoutRecordedPositions")},
 	},
 	{
 		name:         "revoked_replica_stays_active",
@@ -433,7 +433,7 @@ var mutations = append([]mutation{
 	{
 		name:         "appends_ignore_log_room",
 		replacements: []replacement{{"internal/storage/logstore/room.go", "room = s.headroom.Load() -", "room = s.options.ReplayBudget -"}},
-		tests:        []testName{nameSimulationTest("TestLog_StaysWithinBudgetsUnderCombinedFaults")},
+		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_EndsWithinReplayBudgetAndReturnsWithAFlush"}, nameSimulationTest("TestLog_StaysWithinBudgetsUnderCombinedFaults")},
 	},
 	{
 		name:         "final_frame_precedes_responses",
