@@ -1,0 +1,13 @@
+# What the fixes of format version 4 cost
+
+Commits `1e4daa5` and `997c0c5` ran alternately, three times each, on one idle host: `payments` on 45 nodes with 1,500 shards and 1 million accounts, for 8 s after 15 s of warm-up.
+Every answer was verified, and no request failed. The fixes after `997c0c5` are not timed.
+
+| | `1e4daa5` | `997c0c5` |
+|---|---|---|
+| 250,000 writes/s: p50, ms | 4.77, 4.35, 4.22 | 4.64, 4.35, 4.42 |
+| The same: p99, ms | 15.5, 8.2, 8.2 | 9.1, 8.4, 8.8 |
+| The same: CPU per write, µs | 59.2, 52.6, 52.6 | 56.9, 54.4, 55.2 |
+| Saturation, writes/s | 648,000, 743,000, 859,000 | 689,000, 801,000, 579,000 |
+
+The median saturation is 7% lower, and the median CPU time 5% higher. Both differences are within the spread of the runs.
