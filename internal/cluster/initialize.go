@@ -77,6 +77,10 @@ func createCluster(ctx context.Context, options InitOptions, restore *nodev1.Res
 	if err := options.getPlacementOptions().Validate(len(options.Addresses)); err != nil {
 		return nil, err
 	}
+	// A restore cannot choose its shard count, and every backup must stay usable.
+	if err := checkReplicasPerNode(options.getPlacementOptions(), len(options.Addresses)); err != nil && restore == nil {
+		return nil, err
+	}
 	connections := NewConnections(options.Dial)
 	defer connections.Close()
 	var topology *nodev1.Topology

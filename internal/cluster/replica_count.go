@@ -3,12 +3,25 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+// maxReplicasPerNode is the highest count that was measured to serve. With 20,000, two workers are saturated without load.
+const maxReplicasPerNode = 5000
+
+// checkReplicasPerNode needs options that are valid for nodeCount.
+func checkReplicasPerNode(options placement.Options, nodeCount int) error {
+	if count := (options.ShardCount*options.ReplicaCount + nodeCount - 1) / nodeCount; count > maxReplicasPerNode {
+		return fmt.Errorf("shard count %d, replica count %d and node count %d give %d replicas per node, expected at most %d; use more nodes or lower counts",
+			options.ShardCount, options.ReplicaCount, nodeCount, count, maxReplicasPerNode)
+	}
+	return nil
+}
 
 func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.SetReplicaCountRequest) (*adminv1.Plan, error) {
 	return s.editPlan(ctx, 1, inspectNothing, func(plan *adminv1.Plan) error {
@@ -23,6 +36,9 @@ func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.Set
 		}
 		options := placement.Options{ShardCount: len(plan.Topology.Shards) - 1, ReplicaCount: int(request.ReplicaCount)}
 		if err := options.Validate(nodeCount); err != nil {
+			return err
+		}
+		if err := checkReplicasPerNode(options, nodeCount); err != nil && request.ReplicaCount > plan.Topology.ReplicaCount {
 			return err
 		}
 		plan.Topology.ReplicaCount = request.ReplicaCount

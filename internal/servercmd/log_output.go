@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"os"
 	"os/signal"
 	"sync"
 	"sync/atomic"
@@ -106,7 +105,7 @@ func (w flushingWriter) Write(line []byte) (int, error) {
 func (o *serverOptions) startLogOutput(command *cobra.Command) *logQueue {
 	// By default a write to standard error without a reader terminates the process.
 	signal.Ignore(syscall.SIGPIPE)
-	queue, handlerOptions := &logQueue{output: os.Stderr}, &slog.HandlerOptions{Level: o.logLevel}
+	queue, handlerOptions := &logQueue{output: unblockCrashOutput()}, &slog.HandlerOptions{Level: o.logLevel}
 	var handler slog.Handler = slog.NewTextHandler(queue, handlerOptions)
 	if o.logsJSON {
 		handler = slog.NewJSONHandler(queue, handlerOptions)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"syscall"
 	"testing"
 
@@ -78,4 +79,19 @@ func TestServer_ServesAndExitsWhateverHappensToStandardError(t *testing.T) {
 			require.NoError(t, server.Wait())
 		})
 	}
+}
+
+// SIGABRT takes the runtime's path of a panic: it prints the trace, and then exits.
+func TestServer_ExitsAfterAFatalErrorWhileItsPipeIsFull(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux can reopen a pipe")
+	}
+	var c commandLine
+	s := newServerProcess(t)
+	server := c.newCommand(devtest.NewContext(t), t, s.getArguments()...)
+	server.Stderr = newFullPipe(t)
+	require.NoError(t, server.Start())
+	c.requireStatus(t, 0, "init", "--shards", "1", "--replicas", "1", s.clientAddress)
+	require.NoError(t, server.Process.Signal(syscall.SIGABRT))
+	require.EqualError(t, server.Wait(), "exit status 2")
 }

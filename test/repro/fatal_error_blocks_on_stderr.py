@@ -1,21 +1,21 @@
 """Promise: a blocked standard error does not delay a node, so a supervisor can restart one that has crashed.
 
-Standard error is a full pipe. SIGABRT takes the Go runtime's path of a panic or a fatal error: print the stacks, then exit.
-Expected: the process exits within 15 s. --control leaves room in the pipe.
+Standard error is a full socket. SIGABRT takes the Go runtime's path of a panic or a fatal error: print the stacks, then exit.
+Expected: the process exits within 15 s. --control leaves room in the socket.
 """
-import fcntl
-import os
+import contextlib
 import signal
+import socket
 
 from known_fleet import IS_CONTROL, Fleet, poll_until, run_main
 
 
 def main():
     with Fleet(1) as fleet:
-        reader, writer = os.pipe()
-        capacity = fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 20)
-        if not IS_CONTROL:
-            os.write(writer, bytes(capacity))
+        reader, writer = socket.socketpair()
+        with contextlib.suppress(BlockingIOError):
+            while not IS_CONTROL:
+                writer.send(bytes(4096), socket.MSG_DONTWAIT)
         fleet.start_node(1, stderr=writer)
         fleet.create_cluster(replica_count=1)
         fleet.increment_key([1], "balance")
