@@ -17,7 +17,3 @@ The margin is gone. I had expected the entries that start terms to need it, as [
 With a replay budget of 2 MiB and a retention budget of 4 MiB, transactions of 4 MB took the log to 13 MB. No log can serve that case: an entry of 4,000,000 bytes, the sealed segment with the checkpoint and two spares need 4,786,432 bytes at least.
 Only a refusal could keep the bound, and both kinds were rejected. Refusing the request would make the documented limit of 4 MiB depend on one node's setting, and a follower could not refuse it. Refusing such budgets would stop nodes that start today.
 The default segment of 32 MiB holds any entry.
-
-## Open: several stalled shards
-
-One shard that cannot flush takes up to half of its worker's memtable budget, so two or more can throttle that worker's other shards. A limit that shrinks with the usage of other stalled shards would leave room, but was not built.

@@ -23,8 +23,7 @@ Each real figure is one run on a shared machine.
 The wrong guess was that the newest waiter is the good client. A grant or a release moves an account to the newest position, so
 closed and just-granted connections took that turn.
 
-**Open.** On real sockets, a new reader of large values still waits about as long as the node needs to find all stalled readers.
-Probably the kernel's buffers, which take several responses of each, make them look like progress. Nothing fails meanwhile.
+On real sockets, a new reader still waited until the node had found all stalled ones. See [stalled-readers.md](stalled-readers.md).
 
 ## A blocked worker
 

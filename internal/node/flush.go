@@ -25,6 +25,14 @@ type usage struct {
 	memtable, log int64
 }
 
+func (u usage) add(other usage) usage { return usage{u.memtable + other.memtable, u.log + other.log} }
+
+func (u usage) subtract(other usage) usage {
+	return usage{u.memtable - other.memtable, u.log - other.log}
+}
+
+func (u usage) divide(divisor int64) usage { return usage{u.memtable / divisor, u.log / divisor} }
+
 func (u usage) exceeds(limit usage) bool { return u.memtable > limit.memtable || u.log > limit.log }
 
 func (u usage) exceedsPercent(limit usage, percent int64) bool {
@@ -44,6 +52,8 @@ type flushState struct {
 	retryTime int64
 	// isHeld is set while a repair reads its sources. No memtable is frozen meanwhile.
 	isHeld bool
+	// isStalled is set from the end of a job in which the flush failed or was overdue, until it succeeds.
+	isStalled bool
 }
 
 // flusher decides when a worker's replicas flush, and which must stop taking entries.
@@ -52,10 +62,11 @@ type flushState struct {
 // and no entry gets older than the replay budget. Memory pressure, and a shard
 // that is large by itself, flush earlier.
 type flusher struct {
-	total usage
-	// A trigger starts a flush, and a limit throttles. A shard's limit is a
-	// fraction of the worker's, so one shard that cannot flush throttles only itself.
-	totalTrigger, totalLimit, shardTrigger, shardLimit usage
+	// stalled is the part of total that stalled replicas hold.
+	total, stalled usage
+	// A trigger starts a flush, and a limit throttles. A shard's limit is a fraction of the worker's,
+	// and so is the limit that stalled shards share. So shards that cannot flush throttle only themselves.
+	totalLimit, shardTrigger, shardLimit usage
 	// phaseBytes is the log growth between two turns, and phase the last turn.
 	phaseBytes, phase uint64
 	// logBytes is the log's growth so far, of which delayedBytes do not count for the turns yet.
@@ -71,7 +82,6 @@ type flusher struct {
 func (f *flusher) initialize(config *Config) {
 	workerCount := int64(config.WorkerCount)
 	f.totalLimit = usage{config.MemtableBudget / workerCount, config.LogReplayBudget / workerCount}
-	f.totalTrigger = usage{f.totalLimit.memtable * 3 / 4, f.totalLimit.log * 3 / 4}
 	f.shardLimit = usage{min(f.totalLimit.memtable/2, 3*maxMemtableSize), f.totalLimit.log / 3}
 	f.shardTrigger = usage{f.shardLimit.memtable / 3, f.shardLimit.log / 3}
 	f.phaseBytes = uint64(config.LogReplayBudget) * 2 / 3 / phaseCount
@@ -84,21 +94,39 @@ func (f *flusher) updateUsage(hosted *hostedReplica) {
 	if hosted.GetAppliedIndex() > state.flushedIndex {
 		state.usage = usage{int64(hosted.GetState().GetMemtableSize()), int64(hosted.GetAppliedBytes() - state.flushedBytes)}
 	}
-	f.total = usage{f.total.memtable + state.usage.memtable, f.total.log + state.usage.log}
-	f.hasLargeShard = f.hasLargeShard || state.usage.exceeds(f.shardTrigger)
+	if f.total = f.total.add(state.usage); state.isStalled {
+		f.stalled = f.stalled.add(state.usage)
+	}
+	f.hasLargeShard = f.hasLargeShard || f.isLarge(state.usage)
 }
 
 func (f *flusher) releaseUsage(hosted *hostedReplica) {
-	f.total = usage{f.total.memtable - hosted.flush.usage.memtable, f.total.log - hosted.flush.usage.log}
+	if f.total = f.total.subtract(hosted.flush.usage); hosted.flush.isStalled {
+		f.stalled = f.stalled.subtract(hosted.flush.usage)
+	}
 	hosted.flush.usage = usage{}
 }
 
+// getRemainder returns the part of the worker's limit that no stalled replica holds.
+func (f *flusher) getRemainder() usage { return f.totalLimit.subtract(f.stalled) }
+
+func (f *flusher) getTotalTrigger() usage {
+	return f.totalLimit.subtract(f.getRemainder().divide(4))
+}
+
+// isLarge lowers a shard's trigger with the remainder, so that a further shard that stalls takes only a fraction of it.
+func (f *flusher) isLarge(u usage) bool {
+	return u.exceeds(f.shardTrigger) || u.exceeds(f.getRemainder().divide(6))
+}
+
 func (f *flusher) isOverLimit(hosted *hostedReplica, percent int64) bool {
-	return hosted.flush.usage.exceedsPercent(f.shardLimit, percent) || (f.total.exceedsPercent(f.totalLimit, percent) && hosted.flush.usage != usage{})
+	state := &hosted.flush
+	return state.usage.exceedsPercent(f.shardLimit, percent) || (f.total.exceedsPercent(f.totalLimit, percent) && state.usage != usage{}) ||
+		state.isStalled && f.stalled.exceedsPercent(f.totalLimit.divide(2), percent)
 }
 
 func (f *flusher) isUrgent() bool {
-	return !f.running && (f.hasLargeShard || f.total.exceeds(f.totalTrigger))
+	return !f.running && (f.hasLargeShard || f.total.exceeds(f.getTotalTrigger()))
 }
 
 // computePhase stops the turns while the disk is congested. They then catch up at 1.25 times their rate.
@@ -130,23 +158,24 @@ func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 			continue
 		}
 		hasTurn := (uint64(index)-firstPhase)%phaseCount < turnCount
-		if hasTurn || state.request != nil || state.usage.exceeds(f.shardTrigger) || slices.Contains(pinning, hosted.GetShard()) {
+		if hasTurn || state.request != nil || f.isLarge(state.usage) || slices.Contains(pinning, hosted.GetShard()) {
 			selected = append(selected, hosted)
 		} else {
 			others = append(others, hosted)
 		}
 	}
-	if len(selected) > 0 || !f.total.exceeds(f.totalTrigger) {
+	trigger := f.getTotalTrigger()
+	if len(selected) > 0 || !f.total.exceeds(trigger) {
 		return selected
 	}
 
 	// The largest shards free the most per table.
 	getSize := func(u usage) int64 { return u.log }
-	if f.total.memtable > f.totalTrigger.memtable {
+	if f.total.memtable > trigger.memtable {
 		getSize = func(u usage) int64 { return u.memtable }
 	}
 	slices.SortFunc(others, func(a, b *hostedReplica) int { return cmp.Compare(getSize(b.flush.usage), getSize(a.flush.usage)) })
-	excess := getSize(f.total) - getSize(f.totalTrigger) + getSize(f.totalLimit)/16
+	excess := getSize(f.total) - getSize(trigger) + getSize(f.getRemainder())/16
 	for ; excess > 0 && len(selected) < min(len(others), maxFlushCount); excess -= getSize(selected[len(selected)-1].flush.usage) {
 		selected = others[:len(selected)+1]
 	}
@@ -180,8 +209,18 @@ func (w *worker) startFlush(pinning []uint32) {
 	ticket := w.submitBatch()
 	s.startJob(func() {
 		w.writeTables(ticket, flushes)
-		w.post(func() { f.running = false })
+		w.post(w.endFlushJob)
 	})
+}
+
+func (w *worker) endFlushJob() {
+	f := &w.flusher
+	f.running = false
+	for _, hosted := range w.replicas {
+		if state := &hosted.flush; state.request != nil && !state.isStalled {
+			state.isStalled, f.stalled = true, f.stalled.add(state.usage)
+		}
+	}
 }
 
 func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
@@ -197,13 +236,14 @@ func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 			state.retryTime = w.now + flushRetryMs
 			continue
 		}
-		state.flushedIndex, state.flushedBytes, state.request = state.request.State.Index, state.frozenBytes, nil
+		f.releaseUsage(hosted)
+		state.flushedIndex, state.flushedBytes, state.request, state.isStalled = state.request.State.Index, state.frozenBytes, nil, false
 		hosted.GetState().DropFrozen()
 		s.log.SetFlushedIndex(hosted.GetShard(), state.flushedIndex)
 		f.updateUsage(hosted)
 	}
 	for _, hosted := range w.replicas {
-		f.hasLargeShard = f.hasLargeShard || hosted.flush.usage.exceeds(f.shardTrigger)
+		f.hasLargeShard = f.hasLargeShard || f.isLarge(hosted.flush.usage)
 	}
 	w.resumeWaiting()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/wakeup"
@@ -20,6 +21,8 @@ const (
 	admissionInterval = 20 * time.Millisecond
 	// Each port leaves 1/portReserveDivisor of the connections to the other, and at most maxPortReserve.
 	portReserveDivisor, maxPortReserve = 8, 64
+	// maxUnsentBytes keeps the kernel from taking whole responses for a client that reads nothing, which would look like progress.
+	maxUnsentBytes = budget.TransferUnit / 2
 )
 
 // connection is a client's socket with its accounts.
@@ -119,6 +122,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	network.LimitUnsentBytes(socket, maxUnsentBytes)
 	c := &connection{clientSocket: &clientSocket{Conn: socket, listener: l}, memory: l.server.pools.NewConnection()}
 	for !l.isClosed.Load() {
 		isAdmitted, idle := l.admitConnection(c)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -68,6 +69,53 @@ func TestFaultyFlush_OfOneShardStopsNoOtherShardOfItsWorker(t *testing.T) {
 				s.waitUntilFlushed(testedShard)
 				for _, machine := range s.nodes {
 					require.NotContains(s.t, machine.requireStatus().Problem, "flush failed", machine.host)
+				}
+			})
+		})
+	}
+}
+
+func TestFaultyFlushes_OfSeveralShardsThrottleNoOtherShardOfTheirWorker(t *testing.T) {
+	const stalledCount, valueSize, putCount = 6, 64 << 10, 200
+	for name, isFailing := range map[string]bool{"slow": false, "failing": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount, options.workerCount, options.shardCount = 3, 3, 1, stalledCount+1
+			options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 8<<20, 256<<10, 64<<20, 64<<20
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				fault, endFault := context.WithCancel(s.ctx)
+				defer endFault()
+				for _, machine := range s.nodes {
+					machine.interceptLargeTables(func() error {
+						if isFailing && fault.Err() == nil {
+							return syscall.EFBIG
+						}
+						<-fault.Done()
+						return nil
+					})
+				}
+				value, random := make([]byte, valueSize), rand.NewChaCha8([32]byte{})
+				for shard := range uint32(stalledCount) {
+					for index := range options.memtableBudget / valueSize {
+						_, _ = random.Read(value)
+						if s.sendThroughClient(newPut(s.getKey(shard+1, fmt.Sprint("large", index)), string(value)), 2*time.Second).Outcome != outcomeApplied {
+							break
+						}
+						time.Sleep(200 * time.Millisecond)
+					}
+				}
+
+				flushCount := s.nodes[0].requireStatus().Counters["flushes"]
+				for index := range putCount {
+					response := s.sendThroughClient(newPut(s.getKey(stalledCount+1, fmt.Sprint("small", index)), "v"), 2*time.Second)
+					require.Equal(s.t, outcomeApplied, response.Outcome, "write %d: %v", index, response)
+				}
+				require.Less(s.t, s.nodes[0].requireStatus().Counters["flushes"]-flushCount, uint64(putCount/10))
+
+				endFault()
+				for shard := range uint32(stalledCount) {
+					s.applyRequest(newPut(s.getKey(shard+1, "last"), "v"))
 				}
 			})
 		})
