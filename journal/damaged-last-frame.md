@@ -30,11 +30,45 @@ As a mere classification, that error only asks for an operator.
 **Wrong guesses.** The first version gave the loss to every replica of the node, also to those that `recover` had just created, which then waited for each other. It also recognized a damaged header
 only by its salt. A second check found both. That check proposed to take a frame with sectors of zeros for torn. A zeroed sector is ordinary damage too, and a reused segment has no zeros, so the cost below stays.
 
-**What remains.** After a reboot, damage of several bits to the last frame leaves the same bytes as a write that the power loss tore before its sync. No rule can accept one and refuse the
-other, unless every acknowledgement waits for a second sync. If that happens on every node that has the write, and all voters answer, the write is lost with only a warning in the log. The window is short,
-because any later frame makes the damage corruption. A disk that loses the frame's first sector without a trace is an old disk.
-
 **Cost.** After a reboot with torn frames on two of a shard's nodes, the shard needs all five voters, or `trust-disks`, where four sufficed. A directory that is restored from a copy of its
 running process's boot counts as a certain loss. The control file and the answer each use a field that earlier releases ignore, so those still count every answer.
 
 **Tests.** `TestDamagedLastFrames_OfTwoHoldersLoseNoWrite`, the `TestDamagedLastFrame_` tests, `TestRecover_ServesFromSurvivorsWithDamagedLastFrames` and `TestTailLoss_IsReportedUntilItIsCleared`.
+
+## Parity
+
+Two flipped bits in the last frame of a single replica still lost a write after a reboot, and one bit in an earlier unsealed frame condemned the store. Both came from a frame that could be verified but not corrected.
+
+Each frame now ends with the XOR of its sectors and a 64-bit digest. Recovery tries the parity on each sector, and accepts the result only if the digest and both CRCs match. That also completes a write that was torn in one sector,
+which is as legal as a crash just after it. Flips in several sectors are not corrected, but leave a parity that differs in few bits, where a stale sector differs in many. That loss is certain. A trailer without its header is a possible loss, where it was none.
+
+**Why it is safe.** A restored frame has the bytes that the writer submitted. The two new findings only raise the tail loss, which only withholds answers.
+
+| Option | Verdict |
+|---|---|
+| Search for flipped bits with the CRC | The correction uses up the check that would confirm it |
+| A stamp in every sector | It moves the records, so every reader and the format version change. It classifies, but restores nothing |
+| A parity of 4 KiB | It doubles the writes of every small frame |
+| A trailer in the padding | Chosen. Earlier releases ignore it, so it needs no format version, and protects a cluster during its upgrade |
+
+**Cost.** A frame with less than 528 bytes of padding takes another block: none below 3.5 KiB, and about one in eight above. Each byte is hashed and XORed once more.
+
+**Tests.** `TestOpen_RestoresAnySectorOfAnyFrame`, `TestOpen_ClassifiesLastFrameWithSeveralDamagedSectors` and `TestDamagedLastFrames_OfAllHoldersAreRestoredAfterAReboot`.
+
+## What cannot be fixed
+
+Take any layout in which a write is acknowledged after one sync. Let S be the sectors of that write, and T a state in which a power loss has left so many of them stale that the content cannot be restored. Every layout has one, because all of S may be stale.
+Two histories end with the same bytes on the disk, and without a marker:
+
+- A: the power fails during the write, and leaves T. Nothing was acknowledged.
+- B: the write is synced and acknowledged, the power fails, and damage turns S into T. In a new segment stale sectors are zeros, and zeroed sectors are ordinary damage.
+
+Recovery must act alike in both.
+
+**One replica.** If it serves, B loses the write. If it refuses, so does A. With all of S stale, A is every power loss of an idle node, so no reboot would succeed without an operator.
+
+**Five replicas, T on nodes 2 and 3, node 1 down.** In B nodes 1 to 3 have acknowledged the write, and nodes 4 and 5 have not received it. The four running nodes have the same state in A and B, and only node 1 differs. If they serve, B returns an old value and loses a write
+that node 1 still has. So they must wait in A too, which is `torn_frames_block_majority.py`. The wait ends with node 1 or with `trust-disks`. If T shows no trace of the frame, waiting would mean that every reboot needs all voters, so that case counts as an old disk, of which a shard tolerates one.
+
+A second sync for a commit mark, before each acknowledgement, would double the commit latency and leave the same two histories, with damage to the mark as well. Redundancy can only raise the damage that B needs. It was two bits, and is now two overwritten sectors or more than 16 bits.
+Flips at the same position of two sectors cancel in the parity, and count as a possible loss too.

@@ -52,7 +52,7 @@ Blocking the failed compaction, so that Pebble picks others, was rejected: it wo
 
 ## Not confined
 
-A frame of an unsealed segment has one checksum, so its shards are unknown. Locating a single flipped bit by its CRC would repair most such frames. It was rejected, because
+A frame of an unsealed segment has one checksum, so its shards are unknown if its [parity](damaged-last-frame.md#parity) cannot restore it. Locating a single flipped bit by its CRC would repair most such frames. It was rejected, because
 other damage to a 256 KiB frame would pass that search about once in 2,000 times. The MANIFEST, segment summaries and the tombstone of an erased replica also still damage the store.
 
 ## Measurements

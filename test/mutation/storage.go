@@ -32,6 +32,16 @@ var storageMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestFullDisks_KeepTheReserveFromNewReplicas")},
 	},
 	{
+		name:         "restored_sector_is_not_written",
+		replacements: []replacement{{"internal/storage/logstore/recovery.go", "blocks = append(blocks, restored.blockWrite)", "_ = restored"}},
+		tests:        []testName{{"internal/storage/logstore", "TestOpen_RestoresAnySectorOfAnyFrame"}},
+	},
+	{
+		name:         "trailer_reveals_no_lost_frame",
+		replacements: []replacement{{"internal/storage/logstore/recovery.go", "damaged.classifyLoss(), ", ""}},
+		tests:        []testName{{"internal/storage/logstore", "TestOpen_ClassifiesLastFrameWithSeveralDamagedSectors"}},
+	},
+	{
 		name:         "damaged_log_is_a_witness",
 		replacements: []replacement{{"internal/consensus/comparison.go", "RejectHint: uint64(tailLoss),", "RejectHint: uint64(tailLoss) * 0,"}},
 		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},

@@ -100,6 +100,7 @@ func TestOpen_ReportsDamagedFrameThatSyncedFramesFollow(t *testing.T) {
 			}
 			h.crash(simdisk.PowerLoss)
 			require.NoError(t, h.disk.FlipBit(name, (offset+disk.BlockSize+byteOffset)*8))
+			require.NoError(t, h.disk.FlipBit(name, (offset+disk.BlockSize+sectorSize)*8+1))
 			h.requireRejection(disk.ErrCorrupt)
 		})
 	}
@@ -124,6 +125,7 @@ func TestOpen_ReportsDamagedLastFrameOfUnsealedSegment(t *testing.T) {
 		close(resume)
 		h.stop()
 		require.NoError(t, h.disk.FlipBit(name, (disk.BlockSize+100)*8))
+		require.NoError(t, h.disk.FlipBit(name, (disk.BlockSize+sectorSize)*8))
 		h.requireRejection(disk.ErrCorrupt)
 	})
 }
@@ -135,6 +137,7 @@ func TestContainsPosition_DetectsDamagedFinalFrameAfterCrash(t *testing.T) {
 		h.commit()
 		position := h.store.GetPosition()
 		h.crash(simdisk.PowerLoss)
+		h.eraseTrailer(name, offset+disk.BlockSize)
 		require.NoError(t, h.disk.FlipBit(name, (offset+100)*8))
 		h.history = []modelState{{}}
 		h.open()
@@ -203,10 +206,10 @@ func TestOpen_IgnoresFramesOfAnotherLogInTornEntry(t *testing.T) {
 		frames, err := other.store.directory.readFile(name, nil)
 		require.NoError(t, err)
 
-		// The entry puts the other log's frames 2 and 3 at their original offsets.
+		// The entry puts the other log's frames 2 and 3 at their original offsets. It ends before the last trailer, so that it needs no filler.
 		const dataOffset = frameHeaderSize + 8 + 4 + 3
 		h.batch.Reset(1, 1, HardState{}, 0, 0)
-		h.batch.Append(1, HardState{}, []*raftpb.Entry{wire.NewEntry(1, 1, raftpb.EntryNormal, frames[dataOffset:end])})
+		h.batch.Append(1, HardState{}, []*raftpb.Entry{wire.NewEntry(1, 1, raftpb.EntryNormal, frames[dataOffset:end-trailerSize])})
 		h.commit()
 		stored, err := h.store.directory.readFile(name, nil)
 		require.NoError(t, err)

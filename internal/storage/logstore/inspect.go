@@ -44,11 +44,17 @@ func Inspect(fs disk.FS, path string) (*Report, error) {
 	}
 	switch {
 	case r.tailLoss == TailLossCertain:
-		return nil, fmt.Errorf("inspect log: final frame %d has a flipped bit: %w", r.frameNumber+1, disk.ErrCorrupt)
+		return nil, fmt.Errorf("inspect log: final frame %d has flipped bits: %w", r.frameNumber+1, disk.ErrCorrupt)
 	case r.control.tailLoss == TailLossCertain:
 		return nil, fmt.Errorf("inspect log: a start has found synced frames missing, and not every replica has caught up since: %w", disk.ErrCorrupt)
 	case r.tailLoss == TailLossPossible:
 		report.Warnings = append(report.Warnings, fmt.Sprintf("final frame %d is torn or damaged", r.frameNumber+1))
+	}
+	for _, restored := range r.restoredFrames {
+		if restored.hasFlippedBits || restored.number < r.frameNumber || restored.number <= r.control.durableFrameNumber {
+			return nil, fmt.Errorf("inspect log: frame %d is damaged, and the next start restores it from its parity: %w", restored.number, disk.ErrCorrupt)
+		}
+		report.Warnings = append(report.Warnings, fmt.Sprintf("final frame %d is torn or damaged, and its parity restores it", restored.number))
 	}
 	if r.control.copyError != nil {
 		report.Warnings = append(report.Warnings, r.control.copyError.Error())

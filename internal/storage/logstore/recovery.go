@@ -21,6 +21,9 @@ type recovery struct {
 	lastFrame []byte
 	// tailLoss is what the frame after the last intact one shows.
 	tailLoss TailLoss
+	// discardedTrailers are the last blocks of such frames, without data.
+	discardedTrailers []blockWrite
+	restoredFrames    []restoredFrame
 }
 
 func recoverLog(d directory) (*recovery, error) {
@@ -98,7 +101,8 @@ func (r *recovery) scanSegment(s *segment, data []byte) (err error) {
 	var records []record
 	var lastFrame []byte
 	for {
-		frame, number := decodeFrame(data, s.salt, s.dataSize)
+		offset := s.dataSize
+		frame, number := r.readNextFrame(s, data)
 		if frame == nil || number != r.frameNumber+1 {
 			break
 		}
@@ -112,7 +116,7 @@ func (r *recovery) scanSegment(s *segment, data []byte) (err error) {
 		if err != nil {
 			return fmt.Errorf("frame %d: %w", number, err)
 		}
-		lastFrame = frame
+		lastFrame = data[offset:min(s.dataSize, int64(len(data)))]
 	}
 	if lastFrame != nil && r.frameNumber > r.control.durableFrameNumber {
 		r.lastFrame = disk.NewAlignedBuffer(int(alignToBlock(int64(len(lastFrame)))))
@@ -123,7 +127,11 @@ func (r *recovery) scanSegment(s *segment, data []byte) (err error) {
 			return fmt.Errorf("frame %d is damaged, but frame %d follows at offset %d", r.frameNumber+1, header.number, offset)
 		}
 	}
-	r.tailLoss = max(r.tailLoss, classifyInvalidFrame(data, s.salt, r.frameNumber+1, s.dataSize))
+	damaged := findDamagedFrame(data, s.salt, r.frameNumber+1, s.dataSize)
+	if damaged.hasTag {
+		r.discardedTrailers = append(r.discardedTrailers, blockWrite{segment: s, offset: s.dataSize + int64(len(damaged.padded)) - disk.BlockSize})
+	}
+	r.tailLoss = max(r.tailLoss, damaged.classifyLoss(), classifyInvalidFrame(data, s.salt, r.frameNumber+1, s.dataSize))
 	return nil
 }
 
@@ -135,7 +143,7 @@ func (r *recovery) getUnsealedSegments() []*segment {
 // repairTail opens the unsealed segments and makes what recovery saw durable,
 // without allocating disk space. It writes the last frame again, because after
 // a failed sync the page cache may hold a frame that the disk lacks. It erases
-// each block where a torn frame may start, so that no later write completes one.
+// each block where a torn frame may start, and its trailer, so that no later write completes one.
 func (r *recovery) repairTail() error {
 	zeros := disk.NewAlignedBuffer(disk.BlockSize)
 	for _, s := range r.getUnsealedSegments() {
@@ -152,6 +160,15 @@ func (r *recovery) repairTail() error {
 		}
 		if err != nil {
 			return fmt.Errorf("repair segment %d: %w", s.sequence, err)
+		}
+	}
+	blocks := r.discardedTrailers
+	for _, restored := range r.restoredFrames {
+		blocks = append(blocks, restored.blockWrite)
+	}
+	for _, block := range blocks {
+		if err := block.writeBlock(); err != nil {
+			return fmt.Errorf("repair segment %d: %w", block.segment.sequence, err)
 		}
 	}
 	return disk.SyncDirectory(r.directory.fs, r.directory.path)

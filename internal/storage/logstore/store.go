@@ -103,6 +103,9 @@ func openStore(options Options) (*Store, error) {
 	if r.control.copyError != nil {
 		options.Logger.Warn("restoring control block from its copy", "error", r.control.copyError)
 	}
+	for _, restored := range r.restoredFrames {
+		options.Logger.Warn("restoring a damaged or torn log frame from its parity", "frame", restored.number, "segment", restored.segment.sequence)
+	}
 	if err := r.repairTail(); err != nil {
 		return nil, errors.Join(err, closeSegments(r.getUnsealedSegments()))
 	}

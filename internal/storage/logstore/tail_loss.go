@@ -17,7 +17,7 @@ const (
 	TailLossNone TailLoss = iota
 	// TailLossPossible follows an invalid last frame, which was torn before its sync or damaged after it.
 	TailLossPossible
-	// TailLossCertain follows a last frame with one flipped bit, or one that Options.SyncedPosition covers.
+	// TailLossCertain follows a last frame with few flipped bits, or one that Options.SyncedPosition covers.
 	TailLossCertain
 )
 
@@ -30,7 +30,20 @@ func (s *Store) ClearTailLoss() {
 	wakeup.Signal(s.maintainer.wake)
 }
 
+// classifyLoss returns what the trailer of a frame shows that cannot be restored.
+func (f *damagedFrame) classifyLoss() TailLoss {
+	switch {
+	case f.hasFlippedBits():
+		return TailLossCertain
+	case f.hasTag:
+		return TailLossPossible
+	default:
+		return TailLossNone
+	}
+}
+
 // classifyInvalidFrame examines the offset at which frame number would start, and where no intact one does.
+// It needs no trailer, which the frames of earlier releases lack.
 func classifyInvalidFrame(data []byte, salt, number uint64, offset int64) TailLoss {
 	if offset+frameHeaderSize > int64(len(data)) {
 		return TailLossNone

@@ -35,6 +35,7 @@ func TestTailLoss_IsReportedUntilItIsCleared(t *testing.T) {
 				h.commit()
 				h.options.SyncedPosition = append(positions, h.store.GetPosition())[c.position]
 				h.crash(simdisk.PowerLoss)
+				h.eraseTrailer(path, offset+disk.BlockSize)
 				for _, bit := range c.bits {
 					require.NoError(t, h.disk.FlipBit(path, 8*offset+bit))
 				}

@@ -133,7 +133,7 @@ func (w *writer) enableTruncation() {
 }
 
 func getFrameSizeBound(recordCount, bodySize int) int {
-	return frameHeaderSize + recordCount*maxRecordHeaderSize + bodySize
+	return frameHeaderSize + recordCount*maxRecordHeaderSize + bodySize + trailerSize
 }
 
 // encodeFrame moves recordCount records of batch to a frame in w.buffer, with room for its header.
@@ -142,10 +142,15 @@ func (w *writer) encodeFrame(batch *Batch, recordCount, bodySize int) ([]byte, e
 		w.buffer = disk.NewAlignedBuffer(max(size, min(2*size, maxFrameSize)))
 	}
 	frame := w.buffer[:frameHeaderSize]
-	for range recordCount {
-		if err := w.advanceTail(&batch.records[0]); err != nil {
+	for index := range recordCount {
+		if err := w.advanceTail(&batch.records[index]); err != nil {
 			return nil, err
 		}
+		// This pass only measures the records' headers.
+		frame = appendRecordHeader(frame, &batch.records[index])
+	}
+	frame = appendFiller(frame[:frameHeaderSize], len(frame)+bodySize, &batch.records[0])
+	for range recordCount {
 		frame = batch.encodeRecord(frame)
 	}
 	return frame, nil
@@ -209,11 +214,13 @@ func (w *writer) writeFrame(frame []byte, records []record, isLastFrame bool) er
 	return w.publishFrame(frame, records, time.Since(start), isLastFrame)
 }
 
-// sealFrame fills the header of a frame for the end of the active segment, and returns it with its padding.
+// sealFrame fills the header and the trailer of a frame for the end of the active segment, and returns it with its padding.
 func (w *writer) sealFrame(frame []byte) (padded []byte) {
 	padded = frame[:alignToBlock(int64(len(frame)))]
 	clear(padded[len(frame):])
-	putFrameHeader(frame, w.active.salt, w.store.index.frameNumber+1, w.active.dataSize)
+	salt, number, offset := w.active.salt, w.store.index.frameNumber+1, w.active.dataSize
+	putFrameHeader(frame, salt, number, offset)
+	putTrailer(padded, getTrailerTag(salt, number, offset))
 	return padded
 }
 

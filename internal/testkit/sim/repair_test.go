@@ -174,7 +174,7 @@ func flipBitInFiles(matchesPath func(string) bool) corruption {
 }
 
 func flipBitInLogRecord(t *testing.T, machine *simNode, marker string) {
-	flipCount := 0
+	flipCount, isUnsealed := 0, machine.hasUnsealedRecord(marker)
 	for _, entry := range machine.listFiles(isLogFile) {
 		file, err := machine.getDisk().Mount().Open(entry.Path)
 		require.NoError(t, err)
@@ -182,6 +182,10 @@ func flipBitInLogRecord(t *testing.T, machine *simNode, marker string) {
 		require.NoError(t, err)
 		if offset := bytes.Index(data, []byte(marker)); offset >= 0 {
 			require.NoError(t, machine.getDisk().FlipBit(entry.Path, 8*int64(offset)))
+			if isUnsealed {
+				// The frame's parity would restore one sector.
+				require.NoError(t, machine.getDisk().FlipBit(entry.Path, 8*int64(offset^simdisk.SectorSize)))
+			}
 			flipCount++
 		}
 	}

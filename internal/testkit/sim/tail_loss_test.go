@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,13 +10,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
-// damageLastFrames commits a put on holders alone, crashes them, and flips bitCount bits of its frame on the
-// damaged ones. It repeats that until the frame is their last, and returns the value.
+// eraseTrailer takes the parity from the log frame of a flip, which must have one block.
+func eraseTrailer(t testing.TB, device *simdisk.Disk, flip flippedBit) {
+	const trailerSize = 528
+	file, err := device.Mount().OpenReadWrite(flip.path, "")
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, trailerSize), (flip.bitIndex/8/disk.BlockSize+1)*disk.BlockSize-trailerSize)
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+// damageLastFrames is flipBitsInLastFrames for frames that their parity cannot restore.
 func (s *simulation) damageLastFrames(key []byte, mode simdisk.CrashMode, bitCount int, holders, damaged []*simNode) string {
+	value, flips := s.flipBitsInLastFrames(key, mode, bitCount, holders, damaged)
+	for _, machine := range damaged {
+		eraseTrailer(s.t, machine.getDisk(), flips[machine])
+	}
+	return value
+}
+
+// flipBitsInLastFrames commits a put on holders alone, crashes them, and flips bitCount bits of its frame on the
+// damaged ones. It repeats that until the frame is their last, and returns the value.
+func (s *simulation) flipBitsInLastFrames(key []byte, mode simdisk.CrashMode, bitCount int, holders, damaged []*simNode) (string, map[*simNode]flippedBit) {
 	s.stopWorkload()
 	for attempt := range 40 {
 		s.waitUntilHealthy()
@@ -30,7 +50,9 @@ func (s *simulation) damageLastFrames(key []byte, mode simdisk.CrashMode, bitCou
 		for _, machine := range damaged {
 			flip := machine.flipBitInValue(isLogFile, value)[0]
 			require.NoError(s.t, machine.getDisk().FlipBit(flip.path, flip.bitIndex+9))
-			report, err := logstore.Inspect(machine.getDisk().Mount(), dataDirectory+"/log")
+			clone := machine.getDisk().Clone()
+			eraseTrailer(s.t, clone, flip)
+			report, err := logstore.Inspect(clone.Mount(), dataDirectory+"/log")
 			isLast, flips[machine] = isLast && err == nil && strings.Contains(fmt.Sprint(report.Warnings), "final frame"), flip
 		}
 		for _, machine := range damaged {
@@ -42,12 +64,12 @@ func (s *simulation) damageLastFrames(key []byte, mode simdisk.CrashMode, bitCou
 			}
 		}
 		if isLast {
-			return value
+			return value, flips
 		}
 		s.startNodes()
 	}
 	require.FailNow(s.t, "the put was never in the last frame")
-	return ""
+	return "", nil
 }
 
 func TestDamagedLastFrames_OfTwoHoldersLoseNoWrite(t *testing.T) {
@@ -133,6 +155,21 @@ func TestRecover_ServesFromSurvivorsWithDamagedLastFrames(t *testing.T) {
 				require.NoError(s.t, err)
 				require.Equal(s.t, "earlier", s.readValue(earlierKey))
 				s.startNodes()
+			})
+		})
+	}
+}
+
+func TestDamagedLastFrames_OfAllHoldersAreRestoredAfterAReboot(t *testing.T) {
+	for _, nodeCount := range []int{1, 5} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount = nodeCount, nodeCount
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				key, holders := s.getKey(testedShard, "key"), s.nodes[:nodeCount/2+1]
+				value, _ := s.flipBitsInLastFrames(key, simdisk.PowerLoss, 2, holders, holders)
+				s.startNodes()
+				require.Equal(s.t, value, s.readValue(key))
 			})
 		})
 	}

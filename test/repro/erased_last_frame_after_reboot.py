@@ -1,10 +1,10 @@
-"""After a reboot, a last log frame with several flipped bits passes as a torn write.
+"""After a reboot, a last log frame that is erased beyond its parity passes as an unfinished write.
 
-A cluster of one node crashes after an acknowledged increment and loses its marker, as in a reboot. Two bits of the last frame flip.
+A cluster of one node crashes after an acknowledged increment and loses its marker, as in a reboot. The last frame's block becomes zeros.
 Expected: the acknowledged balance or a refusal. --control keeps the marker.
 """
 from known_fleet import IS_CONTROL, Fleet, SetupError, run_main
-from known_log import HEADER_SIZE, flip_bit, list_frames
+from known_log import BLOCK_SIZE, list_frames
 
 
 def main():
@@ -19,8 +19,9 @@ def main():
             fleet.start_node(1)
         else:
             raise SetupError("the increment was never in the last frame")
-        for index in range(2):
-            flip_bit(path, offset + HEADER_SIZE + len(payload) // 2 + index)
+        with open(path, "r+b") as file:
+            file.seek(offset)
+            file.write(bytes(BLOCK_SIZE))
         if not IS_CONTROL:
             fleet.remove_markers([1])
         fleet.start_node(1)
