@@ -29,6 +29,15 @@ Hung reads and lost packets vanish once the node stops leading. It therefore sta
 A peer that did not answer first counted as one that could not reach the node. An independent check by a model then made the only serving node of three unready. A single such peer is now no evidence
 (`TestNode_HasNoFaultWhenItsOnlyPeerTakesNoNewConnection`).
 
+**Several silent peers.** A review by a model suspected two more cases, and the simulation showed both. With two of three client addresses unreachable, the third node had the fault too, because it could call neither peer.
+All were then unfit, so the leaderships stayed on a node that no client could reach. And a fault outlasted its cause while no peer answered, because only a successful round ended it.
+
+The node's own calls cannot tell its fault from that of all its peers, but their calls can. A node whose last round had no success now marks its requests. Each uses a new connection, so its arrival at the registered
+address counts as a successful round of the recipient. A node with the fault and no connected peer calls its own address, and only a success counts.
+
+Counting every request of a peer was not taken. A node that can open no connection cannot forward either, and the occasional requests of healthy peers would make its fault come and go.
+Peers of earlier releases mark nothing, and the earlier behavior remains beside them. The tests are `TestNode_LeadsWhenBothOfItsPeersTakeNoNewConnection` and `TestNode_EndsItsAddressFaultWithoutAPeerThatAnswers`.
+
 **What remains.** A node without free inodes has a fault only once a flush or a new log segment fails. A client address that the peers reach and the clients do not is no fault.
 A node with lost packets stalls its shards for about 3 s each time that it leads again, at most every 11 minutes in the end.
 

@@ -21,6 +21,8 @@ func (n *Node) CheckCaller(ctx context.Context, caller rpc.Process) error {
 	if caller.ID == "" || caller.ID == n.config.ProcessID {
 		return nil
 	}
+	// The check below refuses the very peers that repeat their probes.
+	n.recordRepeatedProbe(ctx)
 	address := caller.RegisteredAddress
 	// A node with a new address is ahead of the local topology. A copy there finds no peer.
 	if checkedID, _ := n.checkedCallers.Load(address); checkedID == caller.ID ||

@@ -25,7 +25,9 @@ type health struct {
 	// fault and probationReason are nil while there is none.
 	fault, probationReason atomic.Pointer[string]
 	// addressProblem is nil unless no peer reaches the node's client address.
-	addressProblem    atomic.Pointer[string]
+	addressProblem atomic.Pointer[string]
+	// hasRepeatedProbe is set if a peer has repeated its probe at the client address since the last round.
+	hasRepeatedProbe  atomic.Bool
 	isNetworkUnstable atomic.Bool
 	tickCount         atomic.Int64
 	// readStartTicks has, for each reader and scanner, 1 more than the tick at which its read began, or 0.

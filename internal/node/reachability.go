@@ -19,6 +19,7 @@ import (
 
 // Peer connections prove nothing about the client address, and a node may be unable to reach its own.
 // So it asks its peers to call it there. One success suffices, so that a peer's own fault changes nothing.
+// Peers that this node cannot call may have that fault themselves. They then repeat their requests, whose arrival is a success too.
 
 const (
 	// maxProberCount bounds the peers of one round.
@@ -27,6 +28,8 @@ const (
 	failedRoundLimit = 3
 	// probeFailureCode tells a peer that cannot reach the caller from one that the caller cannot reach.
 	probeFailureCode = codes.Aborted
+	// isRepeatedProbeKey is the metadata of a request that follows a round in which no peer has reached the caller.
+	isRepeatedProbeKey = "onelog-repeated-probe"
 )
 
 // watchClientAddress maintains health.addressProblem until the store stops.
@@ -37,8 +40,12 @@ func (s *store) watchClientAddress() {
 		s.health.addressProblem.Store(new(fmt.Sprintf(`the registered client address is %s, not %s: see "onelog node set-address"`, own.ClientAddress, s.config.ClientAddress)))
 		interval = transport.ResponseTimeout
 	}
-	for clock.Sleep(s.ctx, interval) == nil {
-		hasEvidence, err := s.probeClientAddress()
+	for isRepeated := false; clock.Sleep(s.ctx, interval) == nil; {
+		hasEvidence, err := s.probeClientAddress(isRepeated)
+		isRepeated = err != nil || !hasEvidence
+		if s.health.hasRepeatedProbe.Swap(false) {
+			hasEvidence, err = true, nil
+		}
 		switch {
 		case err != nil:
 			if interval, failedCount = transport.ResponseTimeout, failedCount+1; failedCount == failedRoundLimit {
@@ -54,15 +61,19 @@ func (s *store) watchClientAddress() {
 }
 
 // probeClientAddress asks connected peers until one has reached this process, and otherwise returns the last error.
-func (s *store) probeClientAddress() (hasEvidence bool, err error) {
+func (s *store) probeClientAddress(isRepeated bool) (hasEvidence bool, err error) {
 	topology := s.node.LoadTopology()
 	peers := slices.DeleteFunc(slices.Clone(s.transport.ListPeers()), func(peer *transport.Peer) bool {
 		return peer.IsSuspect() || findDescriptor(topology, peer.GetNodeID()) == nil
 	})
+	// The node's own call may fail behind a port mapping, so only its success is evidence.
+	if own := findDescriptor(topology, s.identity.NodeId); len(peers) == 0 && own != nil && s.health.addressProblem.Load() != nil {
+		return s.node.findCallerAt(s.ctx, own.ClientAddress, rpc.Process{ID: s.config.ProcessID}) == nil, nil
+	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	failedCount := 0
 	for _, peer := range peers[:min(len(peers), maxProberCount)] {
-		if err = s.requestProbe(findDescriptor(topology, peer.GetNodeID())); err == nil {
+		if err = s.requestProbe(findDescriptor(topology, peer.GetNodeID()), isRepeated); err == nil {
 			return true, nil
 		}
 		failedCount++
@@ -74,7 +85,7 @@ func (s *store) probeClientAddress() (hasEvidence bool, err error) {
 	return failedCount > 0, err
 }
 
-func (s *store) requestProbe(peer *nodev1.NodeDescriptor) error {
+func (s *store) requestProbe(peer *nodev1.NodeDescriptor, isRepeated bool) error {
 	connection, err := s.config.Dial(peer.ClientAddress)
 	if err != nil {
 		return err
@@ -82,8 +93,20 @@ func (s *store) requestProbe(peer *nodev1.NodeDescriptor) error {
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(s.ctx, 2*transport.ResponseTimeout)
 	defer cancel()
+	if isRepeated {
+		ctx = metadata.AppendToOutgoingContext(ctx, isRepeatedProbeKey, "true")
+	}
 	_, err = nodev1.NewNodeClient(connection).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true, ProbedNodeId: s.identity.NodeId})
 	return err
+}
+
+// recordRepeatedProbe notes a repeated requestProbe, whose connection is new, if it has dialed the registered client address.
+func (n *Node) recordRepeatedProbe(ctx context.Context) {
+	s := n.phase.Load().store
+	if s != nil && len(metadata.ValueFromIncomingContext(ctx, isRepeatedProbeKey)) > 0 &&
+		slices.Contains(metadata.ValueFromIncomingContext(ctx, ":authority"), findDescriptor(n.LoadTopology(), s.identity.NodeId).GetClientAddress()) {
+		s.health.hasRepeatedProbe.Store(true)
+	}
 }
 
 // probeNode answers requestProbe. It succeeds for a node that the local topology lacks.

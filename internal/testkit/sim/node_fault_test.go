@@ -153,3 +153,39 @@ func TestNode_HasNoFaultWhenItsOnlyPeerTakesNoNewConnection(t *testing.T) {
 		require.Empty(s.t, followers[0].requireStatus().Problem)
 	})
 }
+
+func TestNode_LeadsWhenBothOfItsPeersTakeNoNewConnection(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		stop := s.refuseNewConnections(leader, followers[1])
+		defer stop()
+		leader.waitForFault("client address")
+		followers[1].waitForFault("client address")
+		time.Sleep(faultLimit)
+		require.Empty(s.t, followers[0].requireStatus().Problem)
+		s.waitUntilLeadsNothing(leader)
+	})
+}
+
+func TestNode_EndsItsAddressFaultWithoutAPeerThatAnswers(t *testing.T) {
+	for name, silencePeer := range map[string]func(*simulation, *simNode){
+		"peer takes no new connection": func(s *simulation, peer *simNode) { s.refuseNewConnections(peer) },
+		"peer is down":                 func(_ *simulation, peer *simNode) { peer.crashProcess(simdisk.ProcessCrash) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount = 3, 3
+			runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+				stop := s.refuseNewConnections(leader)
+				leader.waitForFault("client address")
+				followers[1].crashProcess(simdisk.ProcessCrash)
+				silencePeer(s, followers[0])
+				stop()
+				time.Sleep(faultLimit)
+				require.NotContains(s.t, leader.requireStatus().Problem, "client address")
+				s.fabric.ResolveName(getHosts(s.nodes...), followers[0].host, followers[0].host)
+			})
+		})
+	}
+}
