@@ -27,6 +27,8 @@ const (
 	discardName = "discard"
 	// preparedJoinName holds the request of PrepareJoin until the store first runs.
 	preparedJoinName = "join"
+	// relocationName holds the request of Relocate until the identity and the topology have it.
+	relocationName = "relocation"
 
 	// lostAndFoundName belongs to the file system of a subdirectory that is a volume.
 	lostAndFoundName = "lost+found"

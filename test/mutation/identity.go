@@ -19,6 +19,16 @@ var identityMutations = []mutation{
 		tests:        []testName{namePlannerTest("TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun")},
 	},
 	{
+		name:         "relocation_keeps_cluster_id",
+		replacements: []replacement{{"internal/cluster/relocation.go", "rand.Uint64()|1", "topology.ClusterId|rand.Uint64()&0"}},
+		tests:        []testName{nameSimulationTest("TestRelocation_SeparatesCopiesFromOriginalsThatWereUnreachable")},
+	},
+	{
+		name:         "relocation_omits_witness",
+		replacements: []replacement{{"internal/cluster/relocation.go", "if !slices.Contains(nodeIDs, descriptor.Id) {", "if descriptor.Id == 0 {"}},
+		tests:        []testName{nameSimulationTest("TestRelocation_ActivatesNoOldCopiesOfAMajority")},
+	},
+	{
 		name:         "snapshot_overwrites_diverged_replica",
 		replacements: []replacement{{"internal/node/replace.go", "hosted.DetectSnapshotDivergence(state)", "false"}},
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},
