@@ -36,7 +36,19 @@ A second check by a model found that endpoints with host names were refused afte
 `node remove`, so the address of a lost node now counts for neither side. And it selected the wrong cluster through [reused addresses](reused-addresses.md), which now count against a cluster.
 
 The commands' default endpoints name five local nodes, so a single local server had one of five and was refused. The commands now drop the default endpoints that refuse a connection.
-`node add` was refused when its new nodes were half of the endpoints, and now leaves them out. Other callers still count an empty node, because it may be the intended cluster's only endpoint.
+`node add` was refused when its new nodes were half of the endpoints, and now leaves them out.
+
+## Empty nodes
+
+A cluster that was about to double had its new nodes in the endpoints, and no command or new client could start. The client could not even tell an empty node from one that is starting.
+An empty node now refuses `GetRouting` with a status detail that has its cluster name.
+
+Leaving such nodes out of the count was not taken. Three nodes that restart without their volumes, beside one stray endpoint, give the same answers as a one-node cluster that is about to get three more,
+and the first case would apply a payment in the wrong cluster. So empty nodes only yield a tie, if they are all of the opposition and the cluster has at least two endpoints.
+A cluster with fewer endpoints than another, or with a single stray one, is still never selected. A wrong choice needs endpoints that are evenly divided between two clusters with one name, and the loss of every store behind one half.
+
+Endpoints that are mostly empty nodes are therefore still refused, with an error that names them and the cluster ID as the remedy (`test/repro/client_refuses_cluster_with_empty_endpoints.py`). So is a tie with empty nodes of an earlier release, by the Go client.
+The tests are `TestCheckMajority_LetsEmptyNodesYieldOnlyATie` and `TestCommands_UseTheirClusterWhileHalfOfTheEndpointsAreEmptyNodes`.
 
 ## Removed nodes
 

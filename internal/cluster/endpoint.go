@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -33,7 +34,7 @@ func (c *Connections) fetchOwnTopology(ctx context.Context, endpoint string) (to
 	if fetchTopology() != nil || topology.Version == 0 {
 		// A node that is starting gives the same answer as an empty one.
 		if nodeStatus, _ := c.GetStatus(ctx, endpoint, true); nodeStatus != nil && isEmpty(nodeStatus) {
-			return nil, retry.MarkPermanent(errNotJoined)
+			return nil, retry.MarkPermanent(&discovery.EmptyNodeError{ClusterName: nodeStatus.ClusterName})
 		}
 		return nil, cmp.Or(err, errNotJoined)
 	}

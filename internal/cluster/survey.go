@@ -78,8 +78,8 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 	for index, endpoint := range endpoints {
 		if err := failures[index]; err == nil {
 			census.AnswerCount++
-		} else if !retry.IsPermanent(err) || errors.Is(err, errNotJoined) {
-			census.SilentEndpoints = append(census.SilentEndpoints, endpoint)
+		} else if _, isEmpty := errors.AsType[*discovery.EmptyNodeError](err); isEmpty || !retry.IsPermanent(err) {
+			census.AddSilentEndpoint(endpoint, err)
 		}
 	}
 	for _, descriptor := range topology.Nodes {

@@ -144,7 +144,7 @@ func serveNode(ctx context.Context, config Config, local *node.Node, clientListe
 	group, ctx := errgroup.WithContext(ctx)
 	api := server.New(server.Config{
 		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: logger, Registry: config.Registry,
-		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller,
+		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
 		MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
 	})
 	defer api.Close()

@@ -2,6 +2,7 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -66,12 +68,12 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 	for {
 		startTime := time.Now()
 		// An answer is nil after a failure: an endpoint that is down must not make the cluster unavailable.
-		answers, isUnusable := make([]chan *onelogv1.Routing, len(endpoints)), make([]atomic.Bool, len(endpoints))
+		answers, failures := make([]chan *onelogv1.Routing, len(endpoints)), make([]atomic.Pointer[error], len(endpoints))
 		for index, endpoint := range endpoints {
 			answers[index] = make(chan *onelogv1.Routing, 1)
 			group.Go(func() {
 				answer, err := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
-				isUnusable[index].Store(retry.IsPermanent(err))
+				failures[index].Store(&err)
 				answers[index] <- answer
 			})
 		}
@@ -98,8 +100,8 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 			}
 			if isComplete = isComplete && answer != nil; answer != nil {
 				census.AnswerCount++
-			} else if !isUnusable[index].Load() {
-				census.SilentEndpoints = append(census.SilentEndpoints, endpoint)
+			} else if err := *cmp.Or(failures[index].Load(), new(error)); !retry.IsPermanent(err) {
+				census.AddSilentEndpoint(endpoint, err)
 			}
 		}
 		if err := ctx.Err(); err != nil {
@@ -228,6 +230,11 @@ func (f Finder) fetchNodeRouting(ctx context.Context, address string, knownVersi
 		defer connection.Close()
 		return onelogv1.NewKVClient(connection).GetRouting(ctx, &onelogv1.GetRoutingRequest{KnownVersion: knownVersion}, option)
 	})
+	for _, detail := range status.Convert(err).Details() {
+		if empty, isEmpty := detail.(*onelogv1.Routing); isEmpty {
+			return nil, fmt.Errorf(`%s: %w; see "onelog init" and "onelog node add"`, address, &EmptyNodeError{ClusterName: empty.ClusterName})
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", address, rpc.ConvertError(err))

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -27,8 +28,34 @@ type Census struct {
 	// AnswerCount endpoints have answered for the cluster, and SilentEndpoints for none.
 	AnswerCount     int
 	SilentEndpoints []string
+	// EmptyNodes has the silent endpoints at which a node without a store runs.
+	EmptyNodes map[string]*EmptyNodeError
 	// These are client addresses, as in onelogv1.Routing.
 	NodeAddresses, LostAddresses, ReusedAddresses []string
+}
+
+// EmptyNodeError is the answer of a node without a store.
+type EmptyNodeError struct {
+	ClusterName string
+}
+
+func (*EmptyNodeError) Error() string { return "the node has not joined a cluster" }
+
+// AddSilentEndpoint records an endpoint that has answered for no cluster. err may be nil.
+func (c *Census) AddSilentEndpoint(endpoint string, err error) {
+	c.SilentEndpoints = append(c.SilentEndpoints, endpoint)
+	if empty, isEmpty := errors.AsType[*EmptyNodeError](err); isEmpty {
+		if c.EmptyNodes == nil {
+			c.EmptyNodes = make(map[string]*EmptyNodeError)
+		}
+		c.EmptyNodes[endpoint] = empty
+	}
+}
+
+// mayJoin reports whether an empty node runs at endpoint, and nothing shows that it is meant for another cluster.
+func (c Census) mayJoin(endpoint string) bool {
+	empty := c.EmptyNodes[endpoint]
+	return empty != nil && empty.ClusterName == c.ClusterName
 }
 
 // CheckMajority returns an error unless the cluster has most of the endpoints. Two majorities intersect, so no outage lets the
@@ -59,7 +86,11 @@ func (c Census) countEndpoints(resolved map[string][]string) error {
 	if knownCount > len(unknown) {
 		return nil
 	}
-	return fmt.Errorf("cluster %q (ID %d) has only %d of %d endpoints: %v do not answer, and may belong to another cluster; correct the endpoints, or set the cluster ID",
+	// Empty nodes may be another cluster's without their volumes. They therefore yield only a tie, and never to a single stray endpoint.
+	if knownCount == len(unknown) && knownCount > 1 && !slices.ContainsFunc(unknown, func(endpoint string) bool { return !c.mayJoin(endpoint) }) {
+		return nil
+	}
+	return fmt.Errorf("cluster %q (ID %d) has only %d of %d endpoints: %v do not answer or are empty, and may belong to another cluster; correct the endpoints, or set the cluster ID",
 		c.ClusterName, c.ClusterID, knownCount, knownCount+len(unknown), unknown)
 }
 

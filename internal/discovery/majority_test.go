@@ -2,6 +2,7 @@ package discovery_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,5 +42,26 @@ func TestCheckMajority_CountsASilentEndpointByWhatTheClusterKnowsOfIt(t *testing
 			NodeAddresses: []string{"10.0.0.1:1", "10.0.0.2:1"}, ReusedAddresses: []string{"10.0.0.2:1"}, LostAddresses: []string{"10.0.0.3:1"},
 		}.CheckMajority(t.Context(), lookupHost)
 		require.Equal(t, isExpected, err == nil, "%s: %v", endpoints, err)
+	}
+}
+
+func TestCheckMajority_LetsEmptyNodesYieldOnlyATie(t *testing.T) {
+	own, other := &discovery.EmptyNodeError{ClusterName: "own"}, &discovery.EmptyNodeError{ClusterName: "other"}
+	for name, test := range map[string]struct {
+		answerCount int
+		failures    []error
+		isExpected  bool
+	}{
+		"tie":                {2, []error{own, own}, true},
+		"single endpoint":    {1, []error{own}, false},
+		"mostly empty":       {2, []error{own, own, own}, false},
+		"one that is silent": {2, []error{own, nil}, false},
+		"another name":       {2, []error{own, other}, false},
+	} {
+		census := discovery.Census{ClusterName: "own", AnswerCount: test.answerCount}
+		for index, err := range test.failures {
+			census.AddSilentEndpoint(fmt.Sprint("node", index), err)
+		}
+		require.Equal(t, test.isExpected, census.CheckMajority(t.Context(), nil) == nil, name)
 	}
 }

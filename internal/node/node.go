@@ -23,6 +23,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // phase is the immutable description of a node's current state.
@@ -226,6 +227,14 @@ func (n *Node) LoadTopology() *nodev1.Topology { return n.topology.Load() }
 
 // GetNodeID returns the node's ID, or 0 before it has joined.
 func (n *Node) GetNodeID() uint32 { return n.phase.Load().identity.NodeId }
+
+// DescribeEmptyNode returns what a node without a store knows of its cluster, or nil for any other node.
+func (n *Node) DescribeEmptyNode() *onelogv1.Routing {
+	if n.phase.Load().state != nodev1.NodeStatus_STATE_EMPTY {
+		return nil
+	}
+	return &onelogv1.Routing{ClusterName: n.config.ClusterName}
+}
 
 // IsReady reports whether every replica that the node should host has caught up, and the node has no fault.
 func (n *Node) IsReady() bool {

@@ -52,6 +52,8 @@ type Config struct {
 	Logger *slog.Logger
 	// CheckCaller, if set, precedes each stream of requests, and each administrative call but GetTopology.
 	CheckCaller func(ctx context.Context, caller rpc.Process) error
+	// DescribeEmptyNode, if set, returns the status detail with which a node without a store refuses GetRouting, and otherwise nil.
+	DescribeEmptyNode func() *onelogv1.Routing
 	// GetNodeID, if set, lets callers check which node they have reached.
 	GetNodeID func() uint32
 	// SetProcessHeader, if set, describes the process in a response that has the addresses of topology.

@@ -64,7 +64,7 @@ func (k kvService) Scan(ctx context.Context, in *onelogv1.ScanRequest) (*onelogv
 func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
 	topology := k.server.config.Node.LoadTopology()
 	if topology == nil {
-		return nil, status.Error(codes.Unavailable, newNotJoinedError().Message)
+		return nil, k.server.refuseRouting()
 	}
 	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version}
 	if in.KnownVersion == 0 || topology.Version > in.KnownVersion {
@@ -74,6 +74,19 @@ func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingReques
 	routing.Tentative = !k.server.config.Node.IsReady()
 	routing.ClusterTimeMs = k.server.config.Node.GetClusterTime()
 	return routing, nil
+}
+
+// refuseRouting lets a client tell an empty node from one that may have the store of another cluster.
+func (s *Server) refuseRouting() error {
+	refusal := status.New(codes.Unavailable, newNotJoinedError().Message)
+	if s.config.DescribeEmptyNode != nil {
+		if empty := s.config.DescribeEmptyNode(); empty != nil {
+			if detailed, err := refusal.WithDetails(empty); err == nil {
+				return detailed.Err()
+			}
+		}
+	}
+	return refusal.Err()
 }
 
 // identified is the request of a unary write.

@@ -39,6 +39,11 @@ var identityMutations = []mutation{
 		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
 	},
 	{
+		name:         "empty_nodes_yield_to_stray_endpoint",
+		replacements: []replacement{{"internal/discovery/majority.go", "knownCount == len(unknown) && knownCount > 1 && ", ""}},
+		tests:        []testName{{"internal/discovery", "TestCheckMajority_LetsEmptyNodesYieldOnlyATie"}},
+	},
+	{
 		name:         "returned_store_is_witness",
 		replacements: []replacement{{"internal/node/evidence.go", "own.StoreId != storeID || own.HasReturnedStore", "false"}},
 		tests:        []testName{nameSimulationTest("TestFormerStores_AreNoWitnessesWhenTheyReturnAsOldCopies/two_recent_copies")},

@@ -20,3 +20,10 @@ func TestCommands_UseNoStrayEndpointWhileTheirClusterIsDown(t *testing.T) {
 		stray.RequireSuccess(append(arguments, "--cluster-id", fmt.Sprint(strayID))...)
 	}
 }
+
+func TestCommands_UseTheirClusterWhileHalfOfTheEndpointsAreEmptyNodes(t *testing.T) {
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 2, ReplicaCount: 1, ShardCount: 1})
+	c.Endpoints = slices.Concat(c.Endpoints, c.StartEmptyNodes(2).Endpoints)
+	c.RequireSuccess("put", "key", "value")
+	c.RequireSuccess("set-replicas", "1")
+}

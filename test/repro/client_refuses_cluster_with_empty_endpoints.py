@@ -1,6 +1,6 @@
 """A new client reaches a healthy cluster through any endpoints that include one of its nodes.
 
-Three of six endpoints are empty nodes that have not been added yet.
+Four of seven endpoints are empty nodes that have not been added yet.
 Expected: an increment succeeds. --control adds those nodes first.
 """
 from known_fleet import IS_CONTROL, Fleet, require_setup, run_main
@@ -8,7 +8,7 @@ from known_fleet import IS_CONTROL, Fleet, require_setup, run_main
 
 def main():
     with Fleet(3) as fleet:
-        empty_ids = [4, 5, 6]
+        empty_ids = [4, 5, 6, 7]
         fleet.start_nodes(empty_ids)
         fleet.create_cluster(replica_count=3)
         if IS_CONTROL:
