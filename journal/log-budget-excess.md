@@ -12,6 +12,15 @@ The margin is gone. I had expected the entries that start terms to need it, as [
 
 **Cost.** After the budget is lowered, each of the three old files makes all shards flush once.
 
+## The flush lag test failed with one schedule in five
+
+Without the margin, `TestFlushLag_EndsAndKeepsPromisesUnderFaults` exceeded its replay budget of 512 KiB with 6 of 30 values of `REPLAY_SEED`. Traces showed two causes.
+
+- A leader batched up to 256 KiB of small writes into one entry, whatever the segment size, and a replica that is not throttled takes an entry of any size. An entry now ends at an eighth of a segment divided by the worker count. With the default segment that changes nothing up to 16 workers. I took this for the only cause, but 6 of 60 schedules still failed.
+- The others wrote frames of under 300 bytes in blocks of 4 KiB, while leaders and memberships changed. Those entries cannot be refused, which `docs/log-format.md` states, and the reserve of that test has only 8 blocks. Moving entries during a flush lag halved the failures, but would copy a dense log for nothing.
+
+So the presumption above was right after all, and the check was stricter than the promise. That test alone now allows an excess of the padding that was written beyond the budget. At `1e4daa5` it allowed four segments of anything.
+
 ## Open: an entry above the segment size
 
 With a replay budget of 2 MiB and a retention budget of 4 MiB, transactions of 4 MB took the log to 13 MB. No log can serve that case: an entry of 4,000,000 bytes, the sealed segment with the checkpoint and two spares need 4,786,432 bytes at least.

@@ -56,6 +56,11 @@ func (w *worker) GetLogRoom() int64 {
 	return room / int64(len(w.store.workers))
 }
 
+// GetEntrySizeLimit lets one entry of each worker fit in the log's reserve, because a replica that is not throttled takes an entry of any size.
+func (w *worker) GetEntrySizeLimit() int {
+	return int(w.store.log.GetSegmentSize()) / 8 / len(w.store.workers)
+}
+
 // getLogRoom assumes that the other workers, whose batches it cannot see, append as much.
 func (w *worker) getLogRoom() (room int64, isLow bool) {
 	return w.store.log.GetRoom(w.batch.GetSize() * int64(len(w.store.workers)))

@@ -27,6 +27,8 @@ type Host interface {
 	MayBeRestoring() bool
 	// GetSessionBudget implements kv.Host.
 	GetSessionBudget() int
+	// GetEntrySizeLimit returns the size at which an entry must end, so that the log stays within its budgets.
+	GetEntrySizeLimit() int
 	// FetchRecords runs task.FetchRecords and calls s.ResumeTask.
 	FetchRecords(s *Shard, task *Task)
 	// ScanRecords takes a view now, runs task.RunScan on it and calls s.ResumeTask.

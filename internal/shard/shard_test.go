@@ -67,6 +67,7 @@ func (h *testHost) GetClusterTime() uint64               { return h.clusterTime 
 func (h *testHost) GetFormatVersion() uint32             { return format.CurrentVersion }
 func (h *testHost) MayBeRestoring() bool                 { return h.isRestoring }
 func (h *testHost) GetSessionBudget() int                { return math.MaxInt }
+func (h *testHost) GetEntrySizeLimit() int               { return math.MaxInt }
 func (h *testHost) GetRandom() uint64                    { return 0 }
 func (h *testHost) IsLightlyLoaded() bool                { return false }
 func (h *testHost) IsUnfit() bool                        { return false }

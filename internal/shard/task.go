@@ -273,7 +273,7 @@ func (s *Shard) evaluateTask(task *Task) {
 	task.entryNumber = l.sealedCount
 	task.Trace.enterStage(StageCommit)
 	l.proposed.Push(task)
-	if l.evaluator.GetEntrySize() >= maxEntryBytes {
+	if l.evaluator.GetEntrySize() >= min(maxEntryBytes, s.host.GetEntrySizeLimit()) {
 		s.proposeEntry()
 	}
 }

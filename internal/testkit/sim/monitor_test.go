@@ -44,12 +44,14 @@ type monitor struct {
 	removalCount int
 	// flippedTables holds the paths of the tables with a flipped bit, at most one per shard.
 	flippedTables map[*simNode]string
+	// excessPadding holds the padding that each log has written since it was within the replay budget, if the options allow it.
+	excessPadding map[*simNode]int64
 }
 
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
 		simulation: s, statuses: map[*simNode]*nodev1.NodeStatus{}, counters: map[*process]map[string]uint64{},
-		leaders: map[shardTerm]uint64{}, storeIDs: map[*simNode]uint64{}, damagedNodes: map[*simNode]bool{},
+		leaders: map[shardTerm]uint64{}, storeIDs: map[*simNode]uint64{}, damagedNodes: map[*simNode]bool{}, excessPadding: map[*simNode]int64{},
 	}
 }
 
@@ -88,6 +90,12 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 	if m.counters[current] == nil {
 		m.counters[current] = map[string]uint64{}
 	}
+	const paddingCounter = "log_padding_bytes"
+	if int64(status.ReplayBytes) <= s.options.replayBudget {
+		m.excessPadding[machine] = 0
+	} else if total, previous := status.Counters[paddingCounter], m.counters[current][paddingCounter]; s.options.allowsPaddingExcess && total > previous {
+		m.excessPadding[machine] += int64(total - previous)
+	}
 	for name, value := range status.Counters {
 		m.counters[current][name] = max(m.counters[current][name], value)
 	}
@@ -103,7 +111,7 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 		m.damagedNodes[machine] = true
 	}
 
-	if err := s.options.checkLogBudgets(status); err != nil && s.options.checksLogBudgets {
+	if err := s.options.checkLogBudgets(status, m.excessPadding[machine]); err != nil && s.options.checksLogBudgets {
 		s.reportViolation("%s: %v", machine.host, err)
 	}
 	for _, replica := range status.Replicas {

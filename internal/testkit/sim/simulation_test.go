@@ -70,6 +70,7 @@ type options struct {
 	maxLogLatency, maxTableLatency      time.Duration
 	loadedTime                          time.Duration
 	keepsMarkers, checksLogBudgets      bool
+	allowsPaddingExcess                 bool
 	engineTuning                        engine.Tuning
 	workload                            history.Config
 }

@@ -20,12 +20,13 @@ import (
 // strictSegmentSize leaves a reserve that holds whatever a node cannot refuse: see docs/log-format.md.
 const strictSegmentSize = 2 << 20
 
-// checkLogBudgets is for entries that are much smaller than a segment.
-func (o options) checkLogBudgets(status *nodev1.NodeStatus) error {
-	if int64(status.ReplayBytes) > o.replayBudget {
-		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, o.replayBudget)
+// checkLogBudgets is for entries that are much smaller than a segment. It allows an excess of nearly empty frames with paddingBytes.
+func (o options) checkLogBudgets(status *nodev1.NodeStatus, paddingBytes int64) error {
+	excess := paddingBytes * 9 / 8
+	if limit := o.replayBudget + excess; int64(status.ReplayBytes) > limit {
+		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, limit)
 	}
-	if limit := max(o.retentionBudget, o.replayBudget+4*o.segmentSize); int64(status.LogBytes) > limit {
+	if limit := max(o.retentionBudget, o.replayBudget+(4+(excess+o.segmentSize-1)/o.segmentSize)*o.segmentSize); int64(status.LogBytes) > limit {
 		return fmt.Errorf("log_bytes is %d, expected at most %d", status.LogBytes, limit)
 	}
 	return nil
