@@ -15,6 +15,6 @@ The record expired, the first node resumed, and 79 of 80 debits applied after th
 | Convert the answer in the HTTP and unary handlers | Rejected: it misses separate calls of the Go client, and earlier clients |
 | Include imported records | Rejected: they name no grace period, so a repeat within the retention could lose its first result |
 
-**What remains.** An imported record, or one from before format version 3, still declines until it expires.
+**What remains.** An imported record, and a repeat on a paused node, still declined. [A later fix](decline-after-a-pause.md) covers both.
 
 **Cost.** A key that is reused in its grace period gets unknown instead of a mismatch. Test: `TestIdempotency_DeclinesNoCallWhoseEarlierTransmissionCanStillApply`.

@@ -17,14 +17,14 @@ import (
 // evaluateIdempotent keeps a fingerprint of the operations, and the response,
 // as the value of an expiring record.
 //
-// A record counts, and is never replaced, until it expires. That is a grace period after its retention, when the retry deadline
-// of every call that started within the retention has passed. Its version is 1 more than that period in milliseconds.
+// A record counts, and its value is never replaced, until it expires. That is a grace period after its retention, when the retry
+// deadline of every call that started within the retention has passed. Its version is 1 more than that period in milliseconds.
 func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
 	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
 	graceMs := uint64(request.GetRetryDurationMs(task.Request.Idempotency))
 	callStart := e.getCallStart(task.Request, graceMs)
-	for _, stored := range scratch.records[index:] {
+	for offset, stored := range scratch.records[index:] {
 		if !e.isStored(stored) {
 			continue
 		}
@@ -34,10 +34,14 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		response := decodeResult(stored, fingerprint, index)
 		// An imported record names no grace period.
 		response.IsPastRetention = callStart+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
+		if response.Outcome == request.Applied {
+			return response
+		}
 		// The caller may have sent this write before. That transmission can outlast the record, and then apply.
-		if response.IsPastRetention && stored.Version > 1 && response.Outcome != request.Applied {
+		if response.IsPastRetention && stored.Version > 1 {
 			return &onelogv1.Response{Outcome: request.Unknown, Error: request.NewPastRetentionError()}
 		}
+		e.extendGrace(task, index+offset, graceMs, scratch)
 		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
@@ -56,6 +60,22 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	e.addRecord(task, index, scratch)
 	e.coverRecord(expiresAt, graceMs)
 	return response
+}
+
+// extendGrace keeps the record at index until the retry deadline of every earlier transmission of task has passed.
+// The start of a call is only a lower bound, so one that was sent earlier can have a later start, but not after the present.
+// The end of the retention stays. That of an imported record is its expiry.
+func (e *Evaluator) extendGrace(task *Task, index int, graceMs uint64, scratch *Scratch) {
+	stored, now := scratch.records[index], e.getMeasuredTime()
+	if task.Request.RetryDeadlineMs == 0 || now+cmp.Or(stored.Version-1, graceMs) <= stored.ExpiresAt {
+		return
+	}
+	retentionEnd := stored.ExpiresAt - (stored.Version - 1)
+	stored.ExpiresAt = max(stored.ExpiresAt, max(now, retentionEnd)+graceMs)
+	stored.Version = 1 + stored.ExpiresAt - retentionEnd
+	scratch.record = keyspace.AppendRecord(scratch.record[:0], stored)
+	e.addRecord(task, index, scratch)
+	e.coverRecord(stored.ExpiresAt, graceMs)
 }
 
 // FindResult reports whether the idempotency key of task has a record. isResolved is false if Task.FetchRecords must run first.

@@ -50,22 +50,58 @@ func TestIdempotency_CountsARecordUntilItExpires(t *testing.T) {
 func TestIdempotency_DeclinesNoCallWhoseEarlierTransmissionCanStillApply(t *testing.T) {
 	for _, laterDelta := range []int64{-1, -2} {
 		shard := newTimedShard(t)
-		startDebit := func(delta int64) *onelogv1.Request {
-			call := shard.startCall("debit", delta, shortRetentionMs)
-			call.Operations[0].Min = new(int64(0))
-			return call
-		}
-		decline := shard.applyAttempt(0, startDebit(-1))
+		decline := shard.applyAttempt(0, shard.startDebit(-1))
 		require.Equal(t, onelogv1.Outcome_OUTCOME_CONDITION_FAILED, decline.Outcome)
 		shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
-		require.Equal(t, decline.Outcome, shard.applyAttempt(0, startDebit(-1)).Outcome)
-		requireError(t, shard.applyAttempt(0, startDebit(-2)), request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+		require.Equal(t, decline.Outcome, shard.applyAttempt(0, shard.startDebit(-1)).Outcome)
+		requireError(t, shard.applyAttempt(0, shard.startDebit(-2)), request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
 
 		shard.now += minGraceMs
-		delayed := startDebit(laterDelta)
-		requireError(t, shard.applyAttempt(0, startDebit(laterDelta)), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+		delayed := shard.startDebit(laterDelta)
+		requireError(t, shard.applyAttempt(0, shard.startDebit(laterDelta)), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 		require.Equal(t, 100+laterDelta, shard.applyAttempt(1, delayed).Results[0].Counter)
 	}
+}
+
+// startDebit returns the attempt of an increment that starts now, and is declined below zero.
+func (s *testShard) startDebit(delta int64) *onelogv1.Request {
+	call := s.startCall("debit", delta, shortRetentionMs)
+	call.Operations[0].Min = new(int64(0))
+	return call
+}
+
+// A paused node dates a repeat before a transmission that was sent earlier.
+func TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded(t *testing.T) {
+	for laterDelta, expectedOutcome := range map[int64]onelogv1.Outcome{-1: onelogv1.Outcome_OUTCOME_CONDITION_FAILED, -2: request.NotApplied} {
+		for _, delayMs := range []uint64{0, minGraceMs - 3000, minGraceMs - 1001} {
+			shard := newTimedShard(t)
+			shard.applyAttempt(0, shard.startDebit(-1))
+			shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
+			repeat := shard.startDebit(laterDelta)
+			shard.now += 5000
+			delayed := shard.startDebit(laterDelta)
+			require.Equal(t, expectedOutcome, shard.applyAttempt(1000, repeat).Outcome)
+			shard.flushAll()
+			shard.restartShard()
+			requireError(t, shard.applyAttempt(delayMs, delayed), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+
+			shard.now += minGraceMs - delayMs
+			require.Equal(t, 100+laterDelta, shard.applyAttempt(0, shard.startDebit(laterDelta)).Results[0].Counter, "the key is free again")
+		}
+	}
+}
+
+func TestIdempotency_KeepsAnImportedMismatchUntilEarlierTransmissionsHaveEnded(t *testing.T) {
+	shard := newTimedShard(t)
+	put := buildPut(string(shard.startDebit(1).Operations[0].Key), []byte("result"), 0)
+	put.Operations[0].ExpiresAtMs, put.Operations[0].Imported = shard.now+shortRetentionMs+minGraceMs, &onelogv1.Imported{Version: 1, IdempotencyKey: []byte("debit")}
+	shard.applyAttempt(0, put)
+	shard.now += minGraceMs
+	delayed := shard.startDebit(1)
+	requireError(t, shard.applyAttempt(0, shard.startDebit(1)), request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
+	require.NotEqual(t, request.Applied, shard.applyAttempt(minGraceMs-1, delayed).Outcome)
+	shard.now += hourMs
+	require.Equal(t, request.Applied, shard.applyAttempt(0, shard.startDebit(1)).Outcome)
 }
 
 func TestIdempotency_GivesNoCallTheResultOfALaterWrite(t *testing.T) {

@@ -15,6 +15,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestIdempotency_GivesNoCallTheResultOfALaterWrite"}},
 	},
 	{
+		name:         "decline_expires_before_earlier_transmission",
+		replacements: []replacement{{"internal/kv/idempotency.go", "e.extendGrace(task, index+offset, graceMs, scratch)", "_ = offset"}},
+		tests:        []testName{{"internal/kv", "TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded"}},
+	},
+	{
 		name:         "result_past_retention_is_definite",
 		replacements: []replacement{{"internal/router/call.go", "if response.IsPastRetention {", "if false {"}},
 		tests:        []testName{{"internal/server", "TestResultPastItsRetention_IsDefiniteOnlyWithoutAnUnknownAttempt"}},
