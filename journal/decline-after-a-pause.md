@@ -19,3 +19,4 @@ Every earlier transmission has passed its retry deadline by then. The end of the
 **Cost.** Such a repeat writes one record, and its key stays in use for up to one more grace period.
 
 **Tests.** `TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded` and `TestIdempotency_KeepsAnImportedMismatchUntilEarlierTransmissionsHaveEnded`.
+On real processes, with two followers as A and B, the debit applied in two of two runs before the fix, and in neither of two after it.
