@@ -19,11 +19,11 @@ beside one good endpoint then stopped the client.
 
 ## What remains
 
-A cluster that lists the other's addresses gets their votes while they are silent, unless its controller has met the other cluster there. So the cluster ID is still the only complete check.
+A cluster that lists the other's addresses gets their votes while they are silent, and one that has left them is not opposed by them, unless its controller has met the other cluster there. So the cluster ID is still the only complete check.
 
 ## Cost
 
-Endpoints that are not the nodes' registered addresses, such as load balancers, removed nodes and empty ones, count only while they answer. If half of the endpoints are such and are down,
+Endpoints that are not the nodes' registered addresses, such as load balancers and empty nodes, count only while they answer. If half of the endpoints are such and are down,
 a new client waits, unless it has the cluster ID. A running client is not affected.
 
 ## Tests
@@ -52,5 +52,11 @@ The tests are `TestCheckMajority_LetsEmptyNodesYieldOnlyATie` and `TestCommands_
 
 ## Removed nodes
 
-A new client is still refused once half of its endpoints are removed nodes. `7903c31` keeps the last 64 vacated addresses in the topology, counts them for neither side, and polls them so as to forget
-one at which another cluster answers. Its tests passed, but it came too late for the full CI and an independent check, and was reverted. It accepts a stray endpoint if the other cluster was never met at those addresses.
+An independent check by a model was refused with two endpoints, of which one was a removed node that had stopped. An application that still listed its first nodes could not start once half of them were replaced.
+The topology had forgotten those addresses, so they looked like those of another cluster.
+
+It now keeps the last 64 addresses that `node remove` or `node set-address` has vacated, and they count for neither side. That alone would bring back the stray endpoint
+whenever a second cluster takes over such addresses. So the controller polls them every 3 s, and forgets one at which another cluster answers. A node whose address was already reused leaves no entry.
+
+Accepting only a tie with removed nodes needs no polls, and was not taken because three replaced nodes of five would still be refused. The cost is up to 64 connection attempts per poll, from one node.
+The test is `TestCommands_IgnoreARemovedNodesEndpointUntilAnotherClusterRunsThere`.

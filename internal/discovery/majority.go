@@ -30,7 +30,7 @@ type Census struct {
 	SilentEndpoints []string
 	// EmptyNodes has the silent endpoints at which a node without a store runs.
 	EmptyNodes map[string]*EmptyNodeError
-	// These are client addresses, as in onelogv1.Routing.
+	// These are client addresses, as in onelogv1.Routing. LostAddresses includes the former addresses.
 	NodeAddresses, LostAddresses, ReusedAddresses []string
 }
 

@@ -34,6 +34,11 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},
 	},
 	{
+		name:         "reused_former_address_kept",
+		replacements: []replacement{{"internal/cluster/former_addresses.go", "return r.reusedAddresses[address] }", "return address == \"\" }"}},
+		tests:        []testName{nameProcessTest("TestCommands_IgnoreARemovedNodesEndpointUntilAnotherClusterRunsThere")},
+	},
+	{
 		name:         "minority_of_endpoints_selects_cluster",
 		replacements: []replacement{{"internal/discovery/majority.go", "knownCount > len(unknown)", "knownCount >= len(unknown)"}},
 		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
