@@ -61,3 +61,22 @@ take. A final pass now shifts replicas along shortest augmenting paths, as leade
 
 **Found by the planner's model:** with too few active nodes, the metadata group dropped a draining node before it had a
 replacement, and fell below the replica count. It now keeps one, as data shards do.
+
+## Copysets stayed scattered after a zone's return
+
+An independent check by a model stopped one of five zones of 20 nodes beyond the replacement delay. After its return, about four times as many sets of three nodes were a majority of some shard.
+`Rebalance` sees only the present placement, in which the replacements look like any other replica, and it makes the fewest moves from there.
+
+Inferring the groups from the pair counts was rejected on paper: it cannot tell an outage from `--scatter`, and fails if the nodes return one at a time. The plan now records the copysets and their
+shard counts when the first node becomes dead. After a return, each shard goes to the recorded copyset on which it has the most replicas, and `Rebalance` handles whatever else has changed.
+That result is used only if it has fewer copysets and only active nodes, so an outdated record is harmless. Another dead node suspends it, so that a repair copies no more than before.
+
+These are the majority triples and the copied replicas that the placement package computes for five zones and five replicas:
+
+| Nodes, shards | The zone fails and returns | Triples at first | Afterwards, before the fix | Now | Copies for the return, before the fix | Now |
+|---|---|---|---|---|---|---|
+| 20, 200 | At once | 40 | 189 | 40 | 221 | 207 |
+| 45, 1,500 | At once | 90 | 503 | 90 | 1,656 | 1,527 |
+| 45, 1,500 | One node at a time, with all moves in between | 90 | 1,092 | 90 | 2,910 | 6,860 |
+
+The last row is the cost: each return also rearranges the replacements of the nodes that are still dead. `TestPlanner_RestoresTheCopysetsAfterAZoneReturns` has the cases.

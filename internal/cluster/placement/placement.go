@@ -142,8 +142,11 @@ func placeGroup(nodes []*nodev1.NodeDescriptor, shareByZone map[string]float64, 
 // little from its current ones. A node that is not active keeps a replica only
 // if no active node can take it.
 func Rebalance(topology *nodev1.Topology) []*nodev1.Placement {
-	layout := newLayout(topology)
-	layout.repairShards()
-	layout.balanceReplicas()
-	return layout.finishPlacements()
+	return newLayout(topology).rebalanceShards()
+}
+
+func (l *layout) rebalanceShards() []*nodev1.Placement {
+	l.repairShards()
+	l.balanceReplicas()
+	return l.finishPlacements()
 }

@@ -17,7 +17,13 @@ const publishDelayPerNode = 20 * time.Millisecond
 // Retarget replaces the plan's pending moves with those that its nodes call for.
 func Retarget(plan *adminv1.Plan) {
 	plan.Targets = make(map[uint32]*nodev1.Placement)
-	for id, target := range placement.Rebalance(plan.Topology) {
+	var targets []*nodev1.Placement
+	if plan.IsRestoringCopysets {
+		targets = placement.RestoreCopysets(plan.Topology, plan.OriginalCopysets)
+	} else {
+		targets = placement.Rebalance(plan.Topology)
+	}
+	for id, target := range targets {
 		if !target.EqualVT(plan.Topology.Shards[id]) {
 			plan.Targets[uint32(id)] = target
 		}
@@ -76,8 +82,10 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 		plan.Topology.Shards, plan.SaturationRates = placement.ArrangeLeaders(plan.Topology, rearranged), saturationRates
 	}
 	if needsRetarget {
+		p.trackOutage(plan)
 		Retarget(plan)
 	}
+	endOutage(plan)
 	return plan
 }
 

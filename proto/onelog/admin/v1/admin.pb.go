@@ -36,9 +36,14 @@ type Plan struct {
 	SaturationRates map[uint32]uint64 `protobuf:"bytes,4,rep,name=saturation_rates,json=saturationRates,proto3" json:"saturation_rates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By node ID, for how long controllers have seen an active node down. The next
 	// controller continues the replacement delay from there. Format version 4.
-	DowntimesMs   map[uint32]uint64 `protobuf:"bytes,5,rep,name=downtimes_ms,json=downtimesMs,proto3" json:"downtimes_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DowntimesMs map[uint32]uint64 `protobuf:"bytes,5,rep,name=downtimes_ms,json=downtimesMs,proto3" json:"downtimes_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The copysets from before the first node became dead. Any value is safe, so
+	// it needs no format version: earlier releases keep it without a change.
+	OriginalCopysets []*Copyset `protobuf:"bytes,6,rep,name=original_copysets,json=originalCopysets,proto3" json:"original_copysets,omitempty"`
+	// Set while the targets lead back to those, after the return of a dead node.
+	IsRestoringCopysets bool `protobuf:"varint,7,opt,name=is_restoring_copysets,json=isRestoringCopysets,proto3" json:"is_restoring_copysets,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -106,6 +111,73 @@ func (x *Plan) GetDowntimesMs() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Plan) GetOriginalCopysets() []*Copyset {
+	if x != nil {
+		return x.OriginalCopysets
+	}
+	return nil
+}
+
+func (x *Plan) GetIsRestoringCopysets() bool {
+	if x != nil {
+		return x.IsRestoringCopysets
+	}
+	return false
+}
+
+// Copyset is a set of nodes, with the number of data shards on exactly those.
+type Copyset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copyset) Reset() {
+	*x = Copyset{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copyset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copyset) ProtoMessage() {}
+
+func (x *Copyset) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
+func (*Copyset) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Copyset) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *Copyset) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
 type GetPlanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -114,7 +186,7 @@ type GetPlanRequest struct {
 
 func (x *GetPlanRequest) Reset() {
 	*x = GetPlanRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[1]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +198,7 @@ func (x *GetPlanRequest) String() string {
 func (*GetPlanRequest) ProtoMessage() {}
 
 func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[1]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +211,7 @@ func (x *GetPlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPlanRequest.ProtoReflect.Descriptor instead.
 func (*GetPlanRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type ReconcileRequest struct {
@@ -150,7 +222,7 @@ type ReconcileRequest struct {
 
 func (x *ReconcileRequest) Reset() {
 	*x = ReconcileRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -162,7 +234,7 @@ func (x *ReconcileRequest) String() string {
 func (*ReconcileRequest) ProtoMessage() {}
 
 func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -175,7 +247,7 @@ func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 type AddNodesRequest struct {
@@ -187,7 +259,7 @@ type AddNodesRequest struct {
 
 func (x *AddNodesRequest) Reset() {
 	*x = AddNodesRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +271,7 @@ func (x *AddNodesRequest) String() string {
 func (*AddNodesRequest) ProtoMessage() {}
 
 func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +284,7 @@ func (x *AddNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodesRequest.ProtoReflect.Descriptor instead.
 func (*AddNodesRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddNodesRequest) GetClientAddresses() []string {
@@ -231,7 +303,7 @@ type NodeSelection struct {
 
 func (x *NodeSelection) Reset() {
 	*x = NodeSelection{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +315,7 @@ func (x *NodeSelection) String() string {
 func (*NodeSelection) ProtoMessage() {}
 
 func (x *NodeSelection) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +328,7 @@ func (x *NodeSelection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSelection.ProtoReflect.Descriptor instead.
 func (*NodeSelection) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeSelection) GetNodeIds() []uint32 {
@@ -279,7 +351,7 @@ type SetNodeAddressRequest struct {
 
 func (x *SetNodeAddressRequest) Reset() {
 	*x = SetNodeAddressRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +363,7 @@ func (x *SetNodeAddressRequest) String() string {
 func (*SetNodeAddressRequest) ProtoMessage() {}
 
 func (x *SetNodeAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +376,7 @@ func (x *SetNodeAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeAddressRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeAddressRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetNodeAddressRequest) GetNodeId() uint32 {
@@ -341,7 +413,7 @@ type FenceStoresRequest struct {
 
 func (x *FenceStoresRequest) Reset() {
 	*x = FenceStoresRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +425,7 @@ func (x *FenceStoresRequest) String() string {
 func (*FenceStoresRequest) ProtoMessage() {}
 
 func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +438,7 @@ func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
 func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FenceStoresRequest) GetStoreIds() []uint64 {
@@ -399,7 +471,7 @@ type SetReplicaCountRequest struct {
 
 func (x *SetReplicaCountRequest) Reset() {
 	*x = SetReplicaCountRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +483,7 @@ func (x *SetReplicaCountRequest) String() string {
 func (*SetReplicaCountRequest) ProtoMessage() {}
 
 func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +496,7 @@ func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaCountRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaCountRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
@@ -438,13 +510,15 @@ var File_onelog_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bonelog/admin/v1/admin.proto\x12\x0fonelog.admin.v1\x1a\x19onelog/node/v1/node.proto\"\x9e\x04\n" +
+	"\x1bonelog/admin/v1/admin.proto\x12\x0fonelog.admin.v1\x1a\x19onelog/node/v1/node.proto\"\x99\x05\n" +
 	"\x04Plan\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x124\n" +
 	"\btopology\x18\x02 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12<\n" +
 	"\atargets\x18\x03 \x03(\v2\".onelog.admin.v1.Plan.TargetsEntryR\atargets\x12U\n" +
 	"\x10saturation_rates\x18\x04 \x03(\v2*.onelog.admin.v1.Plan.SaturationRatesEntryR\x0fsaturationRates\x12I\n" +
-	"\fdowntimes_ms\x18\x05 \x03(\v2&.onelog.admin.v1.Plan.DowntimesMsEntryR\vdowntimesMs\x1aU\n" +
+	"\fdowntimes_ms\x18\x05 \x03(\v2&.onelog.admin.v1.Plan.DowntimesMsEntryR\vdowntimesMs\x12E\n" +
+	"\x11original_copysets\x18\x06 \x03(\v2\x18.onelog.admin.v1.CopysetR\x10originalCopysets\x122\n" +
+	"\x15is_restoring_copysets\x18\a \x01(\bR\x13isRestoringCopysets\x1aU\n" +
 	"\fTargetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\x1aB\n" +
@@ -453,7 +527,11 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
 	"\x10DowntimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"E\n" +
+	"\aCopyset\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\"\x10\n" +
 	"\x0eGetPlanRequest\"\x12\n" +
 	"\x10ReconcileRequest\"<\n" +
 	"\x0fAddNodesRequest\x12)\n" +
@@ -499,52 +577,54 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                   // 0: onelog.admin.v1.Plan
-	(*GetPlanRequest)(nil),         // 1: onelog.admin.v1.GetPlanRequest
-	(*ReconcileRequest)(nil),       // 2: onelog.admin.v1.ReconcileRequest
-	(*AddNodesRequest)(nil),        // 3: onelog.admin.v1.AddNodesRequest
-	(*NodeSelection)(nil),          // 4: onelog.admin.v1.NodeSelection
-	(*SetNodeAddressRequest)(nil),  // 5: onelog.admin.v1.SetNodeAddressRequest
-	(*FenceStoresRequest)(nil),     // 6: onelog.admin.v1.FenceStoresRequest
-	(*SetReplicaCountRequest)(nil), // 7: onelog.admin.v1.SetReplicaCountRequest
-	nil,                            // 8: onelog.admin.v1.Plan.TargetsEntry
-	nil,                            // 9: onelog.admin.v1.Plan.SaturationRatesEntry
-	nil,                            // 10: onelog.admin.v1.Plan.DowntimesMsEntry
-	nil,                            // 11: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	(*v1.Topology)(nil),            // 12: onelog.node.v1.Topology
-	(*v1.Placement)(nil),           // 13: onelog.node.v1.Placement
+	(*Copyset)(nil),                // 1: onelog.admin.v1.Copyset
+	(*GetPlanRequest)(nil),         // 2: onelog.admin.v1.GetPlanRequest
+	(*ReconcileRequest)(nil),       // 3: onelog.admin.v1.ReconcileRequest
+	(*AddNodesRequest)(nil),        // 4: onelog.admin.v1.AddNodesRequest
+	(*NodeSelection)(nil),          // 5: onelog.admin.v1.NodeSelection
+	(*SetNodeAddressRequest)(nil),  // 6: onelog.admin.v1.SetNodeAddressRequest
+	(*FenceStoresRequest)(nil),     // 7: onelog.admin.v1.FenceStoresRequest
+	(*SetReplicaCountRequest)(nil), // 8: onelog.admin.v1.SetReplicaCountRequest
+	nil,                            // 9: onelog.admin.v1.Plan.TargetsEntry
+	nil,                            // 10: onelog.admin.v1.Plan.SaturationRatesEntry
+	nil,                            // 11: onelog.admin.v1.Plan.DowntimesMsEntry
+	nil,                            // 12: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	(*v1.Topology)(nil),            // 13: onelog.node.v1.Topology
+	(*v1.Placement)(nil),           // 14: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	12, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	8,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	9,  // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	10, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
-	11, // 4: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	13, // 5: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	13, // 6: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
-	1,  // 7: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
-	2,  // 8: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
-	3,  // 9: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
-	4,  // 10: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
-	4,  // 11: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
-	5,  // 12: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
-	6,  // 13: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
-	7,  // 14: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
-	0,  // 15: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 16: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 17: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 18: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 22: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	9,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	10, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
+	11, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
+	1,  // 4: onelog.admin.v1.Plan.original_copysets:type_name -> onelog.admin.v1.Copyset
+	12, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	14, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	14, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	2,  // 8: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
+	3,  // 9: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
+	4,  // 10: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
+	5,  // 11: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
+	5,  // 12: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
+	6,  // 13: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
+	7,  // 14: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
+	8,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
+	0,  // 16: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 17: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 18: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 23: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_onelog_admin_v1_admin_proto_init() }
@@ -558,7 +638,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
