@@ -139,3 +139,14 @@ The samples of one run on a busy host suggest why. The one client's single conne
 backlog keeps draining from the detector. The node is not saturated, and no faster reaction helps. Several connections to one leader, or a signal from the client, would be the next things to try.
 
 In the first series the other workloads that had seemed slower were not, by their medians: `scan` had 164,000 against 160,000 per second, `authorize` 70,000 against 64,000, and plain HTTP 53,000 against 49,000.
+
+## A preferred leader that reaches only its successor
+
+An independent check by a model cut a preferred leader off, and then restored only its link to the new leader. It caught up, got the leadership back, could not win, and so deposed the leader
+again and again. The leader judged a target only by its own link to it.
+
+A node now sends `FlagUnfit` while one of its voters follows a leader without being connected to a majority. Leaders of every release obey that flag, in every kind of transfer. The condition needs a leader,
+so that a shard which has lost its majority does not block the transfers of other shards. The node keeps what it leads. The flag is per node, so it also gets no other shard meanwhile.
+Ignoring the transfer at its target was rejected on paper: the leader would hold all requests for a second at each attempt.
+
+In `TestPreferredLeader_ThatReachesOnlyItsSuccessorGetsNoTransfer` the term rose from 4 to 15 in 8 s, and now stays.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -319,7 +320,8 @@ func (s *store) checkHealth() (flags transport.Flags) {
 		}
 		s.postToAll(func(*worker) {})
 	}
-	if s.unfit.Load() {
+	// A transfer to a voter without a majority would only depose the leader. The node keeps the shards that it leads.
+	if s.unfit.Load() || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.lacksMajority.Load() }) {
 		flags |= transport.FlagUnfit
 	}
 	if s.isReady() {

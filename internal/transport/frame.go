@@ -35,7 +35,7 @@ var (
 type Flags uint8
 
 const (
-	// FlagUnfit means that the node should not lead: it is stopping, or its disk is stalled or full.
+	// FlagUnfit means that the node should not lead: it is stopping, its disk is stalled or full, or it reaches too few voters.
 	FlagUnfit Flags = 1 << iota
 	// FlagReady means that all the node's replicas have caught up.
 	FlagReady
