@@ -39,6 +39,8 @@ type Connections struct {
 	mutex     sync.Mutex
 	byAddress map[string]*grpc.ClientConn // nil after Close
 	readSlots map[string]*semaphore.Weighted
+	// relays is nil except in a controller.
+	relays *relayRoutes
 }
 
 // NewConnections returns an empty set of connections.
@@ -59,6 +61,14 @@ func (c *Connections) Close() {
 
 // GetNode returns a client of the Node service at address.
 func (c *Connections) GetNode(address string) nodev1.NodeClient {
+	return c.getNodeThrough(address, c.relays.getRelay(address))
+}
+
+// getNodeThrough returns a client that calls directly if relayAddress is "".
+func (c *Connections) getNodeThrough(address, relayAddress string) nodev1.NodeClient {
+	if relayAddress != "" {
+		return nodev1.NewNodeClient(relayedConnection{addressConnection{c, address}, relayAddress})
+	}
 	return nodev1.NewNodeClient(addressConnection{c, address})
 }
 
@@ -99,9 +109,16 @@ func (c *Connections) discardConnection(address string, connection *grpc.ClientC
 }
 
 // GetStatus makes one attempt to get the status of the node at address.
-func (c *Connections) GetStatus(ctx context.Context, address string, omitReplicas bool) (nodeStatus *nodev1.NodeStatus, err error) {
+func (c *Connections) GetStatus(ctx context.Context, address string, omitReplicas bool) (*nodev1.NodeStatus, error) {
+	if c.relays != nil {
+		return c.pollWithRelay(ctx, address, omitReplicas)
+	}
+	return pollStatus(ctx, c.GetNode(address), omitReplicas)
+}
+
+func pollStatus(ctx context.Context, node nodev1.NodeClient, omitReplicas bool) (nodeStatus *nodev1.NodeStatus, err error) {
 	err = ProbeNode(ctx, statusTimeout, func(ctx context.Context) (err error) {
-		nodeStatus, err = c.GetNode(address).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas})
+		nodeStatus, err = node.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: omitReplicas})
 		return err
 	})
 	return nodeStatus, err

@@ -126,6 +126,7 @@ func (c *Controller) runAsLeader(ctx context.Context) {
 	}
 	c.config.Logger.Info("controller is active", "node", c.config.Node.GetNodeID(), "topology_version", stored.plan.Topology.Version)
 	connections := NewConnections(c.config.Dial)
+	connections.relays = newRelayRoutes(c.config.Node)
 	defer connections.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

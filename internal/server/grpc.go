@@ -191,7 +191,7 @@ func isRoutineCall(principal *security.Principal, method string) bool {
 	switch {
 	case strings.HasPrefix(path.Base(method), "Get"):
 		return true
-	case path.Base(method) == "Reconcile":
+	case path.Base(method) == "Reconcile", path.Base(method) == "RelayCall":
 		return principal.MayBeNode()
 	case principal.IsUnauthenticated:
 		return isNodeService && !strings.HasSuffix(name, "Join") && name != "ReadShard"

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
 func TestPreferredLeader_ThatReachesOnlyItsSuccessorGetsNoTransfer(t *testing.T) {
@@ -23,4 +27,30 @@ func TestPreferredLeader_ThatReachesOnlyItsSuccessorGetsNoTransfer(t *testing.T)
 		s.fabric.Heal()
 		require.Same(s.t, preferred, s.waitUntilBalanced().leaders[testedShard])
 	})
+}
+
+func TestRepair_ProceedsWhileTheControllerCannotReachOneNode(t *testing.T) {
+	for _, unreachableRole := range []string{"leader", "emptied"} {
+		t.Run(unreachableRole, func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+				s.stopWorkload()
+				controller := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
+				require.NotSame(s.t, leader, controller)
+				emptied := s.getOtherNodes(leader, controller)[0]
+				s.fabric.Partition(getHosts(controller), getHosts(map[string]*simNode{"leader": leader, "emptied": emptied}[unreachableRole]))
+				emptied.reserveDamage()
+				emptied.loseDisk()
+				emptied.startProcess()
+				s.waitUntil(rejoinLimit, "a voter of every data shard on "+emptied.host, func() error {
+					for _, shard := range s.listDataShards() {
+						replica := findReplica(emptied.requireStatus(), shard)
+						if member := planner.FindMember(replica.GetMembership(), emptied.id); member == nil || member.Learner {
+							return fmt.Errorf("shard %d has %v", shard, replica)
+						}
+					}
+					return nil
+				})
+			})
+		})
+	}
 }

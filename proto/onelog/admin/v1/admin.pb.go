@@ -506,6 +506,112 @@ func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
 	return 0
 }
 
+type RelayCallRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The recipient, which must be in the relay's topology.
+	ClientAddress string `protobuf:"bytes,1,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	// The full gRPC name.
+	Method        string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	Request       []byte `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayCallRequest) Reset() {
+	*x = RelayCallRequest{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayCallRequest) ProtoMessage() {}
+
+func (x *RelayCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayCallRequest.ProtoReflect.Descriptor instead.
+func (*RelayCallRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RelayCallRequest) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *RelayCallRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *RelayCallRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type RelayCallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reply         []byte                 `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayCallResponse) Reset() {
+	*x = RelayCallResponse{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayCallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayCallResponse) ProtoMessage() {}
+
+func (x *RelayCallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayCallResponse.ProtoReflect.Descriptor instead.
+func (*RelayCallResponse) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RelayCallResponse) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 var File_onelog_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_onelog_admin_v1_admin_proto_rawDesc = "" +
@@ -553,7 +659,13 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\"=\n" +
 	"\x16SetReplicaCountRequest\x12#\n" +
-	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount2\xd0\x04\n" +
+	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"k\n" +
+	"\x10RelayCallRequest\x12%\n" +
+	"\x0eclient_address\x18\x01 \x01(\tR\rclientAddress\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\")\n" +
+	"\x11RelayCallResponse\x12\x14\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply2\xa4\x05\n" +
 	"\x05Admin\x12A\n" +
 	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
 	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
@@ -563,7 +675,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\vRemoveNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12O\n" +
 	"\x0eSetNodeAddress\x12&.onelog.admin.v1.SetNodeAddressRequest\x1a\x15.onelog.admin.v1.Plan\x12I\n" +
 	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.Plan\x12Q\n" +
-	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.PlanB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
+	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
+	"\tRelayCall\x12!.onelog.admin.v1.RelayCallRequest\x1a\".onelog.admin.v1.RelayCallResponseB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
 
 var (
 	file_onelog_admin_v1_admin_proto_rawDescOnce sync.Once
@@ -577,7 +690,7 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                   // 0: onelog.admin.v1.Plan
 	(*Copyset)(nil),                // 1: onelog.admin.v1.Copyset
@@ -588,22 +701,24 @@ var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*SetNodeAddressRequest)(nil),  // 6: onelog.admin.v1.SetNodeAddressRequest
 	(*FenceStoresRequest)(nil),     // 7: onelog.admin.v1.FenceStoresRequest
 	(*SetReplicaCountRequest)(nil), // 8: onelog.admin.v1.SetReplicaCountRequest
-	nil,                            // 9: onelog.admin.v1.Plan.TargetsEntry
-	nil,                            // 10: onelog.admin.v1.Plan.SaturationRatesEntry
-	nil,                            // 11: onelog.admin.v1.Plan.DowntimesMsEntry
-	nil,                            // 12: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	(*v1.Topology)(nil),            // 13: onelog.node.v1.Topology
-	(*v1.Placement)(nil),           // 14: onelog.node.v1.Placement
+	(*RelayCallRequest)(nil),       // 9: onelog.admin.v1.RelayCallRequest
+	(*RelayCallResponse)(nil),      // 10: onelog.admin.v1.RelayCallResponse
+	nil,                            // 11: onelog.admin.v1.Plan.TargetsEntry
+	nil,                            // 12: onelog.admin.v1.Plan.SaturationRatesEntry
+	nil,                            // 13: onelog.admin.v1.Plan.DowntimesMsEntry
+	nil,                            // 14: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	(*v1.Topology)(nil),            // 15: onelog.node.v1.Topology
+	(*v1.Placement)(nil),           // 16: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	13, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	9,  // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	10, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	11, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
+	15, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	11, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	12, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
+	13, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
 	1,  // 4: onelog.admin.v1.Plan.original_copysets:type_name -> onelog.admin.v1.Copyset
-	12, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	14, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	14, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	14, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	16, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	16, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
 	2,  // 8: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
 	3,  // 9: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
 	4,  // 10: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
@@ -612,16 +727,18 @@ var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	6,  // 13: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
 	7,  // 14: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
 	8,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
-	0,  // 16: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 17: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 18: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 22: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 23: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	9,  // 16: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
+	0,  // 17: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 18: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 23: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 24: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	10, // 25: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -638,7 +755,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Admin_SetNodeAddress_FullMethodName  = "/onelog.admin.v1.Admin/SetNodeAddress"
 	Admin_FenceStores_FullMethodName     = "/onelog.admin.v1.Admin/FenceStores"
 	Admin_SetReplicaCount_FullMethodName = "/onelog.admin.v1.Admin/SetReplicaCount"
+	Admin_RelayCall_FullMethodName       = "/onelog.admin.v1.Admin/RelayCall"
 )
 
 // AdminClient is the client API for Admin service.
@@ -53,6 +54,9 @@ type AdminClient interface {
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error)
+	// RelayCall makes a unary call of the Node service for a controller that cannot
+	// reach the recipient. Unlike the other calls, every node serves it.
+	RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error)
 }
 
 type adminClient struct {
@@ -143,6 +147,16 @@ func (c *adminClient) SetReplicaCount(ctx context.Context, in *SetReplicaCountRe
 	return out, nil
 }
 
+func (c *adminClient) RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayCallResponse)
+	err := c.cc.Invoke(ctx, Admin_RelayCall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -167,6 +181,9 @@ type AdminServer interface {
 	FenceStores(context.Context, *FenceStoresRequest) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error)
+	// RelayCall makes a unary call of the Node service for a controller that cannot
+	// reach the recipient. Unlike the other calls, every node serves it.
+	RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -200,6 +217,9 @@ func (UnimplementedAdminServer) FenceStores(context.Context, *FenceStoresRequest
 }
 func (UnimplementedAdminServer) SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetReplicaCount not implemented")
+}
+func (UnimplementedAdminServer) RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayCall not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -366,6 +386,24 @@ func _Admin_SetReplicaCount_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RelayCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayCallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RelayCall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RelayCall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RelayCall(ctx, req.(*RelayCallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -404,6 +442,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetReplicaCount",
 			Handler:    _Admin_SetReplicaCount_Handler,
+		},
+		{
+			MethodName: "RelayCall",
+			Handler:    _Admin_RelayCall_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

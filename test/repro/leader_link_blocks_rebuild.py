@@ -1,10 +1,9 @@
 """Promise (docs/operations.md, Automatic repair): an emptied node is rebuilt automatically. "Repair needs a
 majority of the shard and of the metadata group", and both have one.
 
-All packets between the leader of the metadata group and the leader of the data shards are dropped. A third node, which
-reaches both, then gets an empty disk.
+All packets between the leader of the data shards and one other node are dropped. That node then gets an empty disk.
 
-Needs root: see leads_network.py. --control cuts the link between the metadata leader and a follower instead.
+Needs root: see leads_network.py. --control cuts the link between that node and a follower instead.
 """
 import time
 
@@ -21,7 +20,7 @@ def main(is_control: bool) -> int:
         controller, leader = (fleet.nodes[shard["leader_node_id"] - 1] for shard in fleet.get_status()["shards"][:2])
         require_setup(controller is not leader, "one node leads the metadata group and the data shards")
         follower, emptied = [node for node in fleet.nodes if node not in (controller, leader)][-2:]
-        fleet.cut_link(controller, follower if is_control else leader)
+        fleet.cut_link(emptied, follower if is_control else leader)
         time.sleep(2)
         emptied.erase_disk()
         fleet.start_nodes([emptied])

@@ -1,0 +1,150 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dorellpay/onelog/internal/rpc"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// The controller calls a node that it cannot reach through another one. The planner's
+// actions are safe if they are delayed or repeated, so their route does not matter.
+
+// relayRoutes holds the routes to the addresses whose latest poll had no direct answer.
+type relayRoutes struct {
+	node      LocalNode
+	mutex     sync.Mutex
+	byAddress map[string]relayRoute
+}
+
+type relayRoute struct {
+	// relayAddress has relayed the latest poll, or is "" if that has failed.
+	relayAddress string
+	failureCount int
+}
+
+func newRelayRoutes(node LocalNode) *relayRoutes {
+	return &relayRoutes{node: node, byAddress: make(map[string]relayRoute)}
+}
+
+// getRelay returns the relay for calls to address, or "". r may be nil.
+func (r *relayRoutes) getRelay(address string) string {
+	if r == nil {
+		return ""
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.byAddress[address].relayAddress
+}
+
+// selectRelay returns the relay for the next poll of address, or "". After each failure it selects another node that answers directly.
+func (r *relayRoutes) selectRelay(address string) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	route, isIndirect := r.byAddress[address]
+	if !isIndirect || route.relayAddress != "" {
+		return route.relayAddress
+	}
+	candidates := slices.DeleteFunc(slices.Clone(r.node.LoadTopology().GetNodes()), func(node *nodev1.NodeDescriptor) bool {
+		_, isIndirect := r.byAddress[node.ClientAddress]
+		return isIndirect || node.Id == r.node.GetNodeID()
+	})
+	if len(candidates) == 0 {
+		return ""
+	}
+	return candidates[route.failureCount%len(candidates)].ClientAddress
+}
+
+// recordPoll takes the result of a poll, and its relay if it had one.
+func (r *relayRoutes) recordPoll(address, relayAddress string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch failureCount := r.byAddress[address].failureCount; {
+	case err != nil:
+		r.byAddress[address] = relayRoute{failureCount: failureCount + 1}
+	case relayAddress != "":
+		r.byAddress[address] = relayRoute{relayAddress, failureCount}
+	default:
+		delete(r.byAddress, address)
+	}
+}
+
+// pollWithRelay polls a node directly and, unless that succeeded last time, also through a relay. The first answer sets the route.
+func (c *Connections) pollWithRelay(ctx context.Context, address string, omitReplicas bool) (*nodev1.NodeStatus, error) {
+	type pollResult struct {
+		relayAddress string
+		status       *nodev1.NodeStatus
+		err          error
+	}
+	relayAddresses := slices.Compact([]string{"", c.relays.selectRelay(address)})
+	results := make(chan pollResult, len(relayAddresses))
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, relayAddress := range relayAddresses {
+		polls.Go(func() {
+			nodeStatus, err := pollStatus(ctx, c.getNodeThrough(address, relayAddress), omitReplicas)
+			results <- pollResult{relayAddress, nodeStatus, err}
+		})
+	}
+	var result pollResult
+	for range relayAddresses {
+		if result = <-results; result.err == nil {
+			break
+		}
+	}
+	c.relays.recordPoll(address, result.relayAddress, result.err)
+	return result.status, result.err
+}
+
+// relayedConnection sends unary calls through a relay, and opens streams directly.
+type relayedConnection struct {
+	addressConnection
+	relayAddress string
+}
+
+func (r relayedConnection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	encoded, err := proto.Marshal(request.(proto.Message))
+	if err != nil {
+		return err
+	}
+	response, err := adminv1.NewAdminClient(addressConnection{r.connections, r.relayAddress}).RelayCall(ctx,
+		&adminv1.RelayCallRequest{ClientAddress: r.address, Method: method, Request: encoded}, options...)
+	if err != nil {
+		return err
+	}
+	return rpc.Decode(response.Reply, reply.(proto.Message))
+}
+
+// RelayCall dials only nodes of the local topology, and calls only unary methods of the Node service.
+func (s *adminService) RelayCall(ctx context.Context, request *adminv1.RelayCallRequest) (*adminv1.RelayCallResponse, error) {
+	if !slices.ContainsFunc(nodev1.Node_ServiceDesc.Methods, func(method grpc.MethodDesc) bool {
+		return request.Method == "/"+nodev1.Node_ServiceDesc.ServiceName+"/"+method.MethodName
+	}) {
+		return nil, status.Errorf(codes.InvalidArgument, "method %.200q is no unary method of the Node service", request.Method)
+	}
+	if !slices.ContainsFunc(s.metadata.node.LoadTopology().GetNodes(), func(node *nodev1.NodeDescriptor) bool { return node.ClientAddress == request.ClientAddress }) {
+		return nil, status.Errorf(codes.Unavailable, "the relay's topology has no node with client address %.200q", request.ClientAddress)
+	}
+	connection, err := s.dial(request.ClientAddress)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	defer connection.Close()
+	// An empty message keeps all fields of the reply as unknown ones.
+	reply := &nodev1.Empty{}
+	if err := connection.Invoke(ctx, request.Method, rpc.EncodedMessage(request.Request), reply); err != nil {
+		return nil, err
+	}
+	encoded, err := reply.MarshalVT()
+	return &adminv1.RelayCallResponse{Reply: encoded}, err
+}

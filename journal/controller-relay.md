@@ -1,0 +1,31 @@
+# One cut link blocked a repair
+
+An independent check by a model cut the link between the metadata leader and the leader of the data shards, and emptied a third node. That node was not rebuilt within 60 s.
+
+## Cause
+
+Only a shard's leader changes its membership, and the controller called each node directly. For it, the shards had no leader. A cut link to the emptied node had the same effect, and after the
+replacement delay the controller would have declared a healthy node dead.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Move the metadata leadership | The preferred leader takes it back, and with several cut links no node may reach all |
+| Move the shard's leadership | That needs a call to the same leader, and does not help to adopt an empty node |
+| **Call through another node** | Chosen. The planner is unchanged, because its actions are already safe if they are delayed or repeated |
+
+After a failed poll, the controller polls that node both directly and through a relay, and the first answer sets the route of its other calls. A node that is down therefore counts as down as early as before.
+A relay dials only client addresses of its topology. It checks its caller as the recipient would, so a copy of a node gains no route. An earlier release refuses `RelayCall`, and the controller tries the next node.
+
+## Cost
+
+Each poll of a node that is down makes one more call, and the relay opens one connection for each call.
+
+## Open
+
+A learner receives entries only from its leader, so a cut link between those two still blocks its rebuild. A fix must move the leadership, and keep it from the preferred leader meanwhile.
+
+## Tests
+
+`TestRepair_ProceedsWhileTheControllerCannotReachOneNode` and `TestRelayCall_RefusesOtherAddressesAndMethods`.
