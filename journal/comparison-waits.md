@@ -32,15 +32,28 @@ against a second old disk. Repeating it would depose a leader that only this rep
 
 It took one survey, in which a starting node has no replicas. It now repeats until the selected shards have leaders, and otherwise fails after `--timeout`.
 
-## Not fixed
+It first also trusted every node that started meanwhile, although the operator had vouched only for the disks that they could see. It also trusted the disks of a shard whose majority was down,
+which gave no leader and discarded the comparison with the nodes that came later. It now trusts only nodes that answered its first survey, in shards whose majority runs, and its error names a late node.
+
+## Waits without sufficient evidence
 
 A replica with a marker that has missed a removal counts the removed voter. Counting the newer membership would weaken the check for a marker on an earlier machine: three of five other voters witness a start
 elsewhere, and after one of them is removed, two handshakes of four need not meet a witness. That needs another proof.
 
 A second attempt found a counterexample instead. R starts on another machine and compares with X, D and E. Leader D removes X, and commits a write with R and E. D and E stop, and R returns to its first machine and directory.
 The other two voters know the removal, but never met R's second process, so with R they would elect a leader without the write. They observe exactly what they do if R was merely down.
-A fix must pass the removed voter's evidence on with the removal, which changes the membership entry.
+A fix must pass the removed voter's evidence on with the removal, which changes the membership entry. Each acknowledgement of the removal would have to carry the boots that its sender has seen, and
+stores would be condemned on the word of a third node. That was not built.
 
-A floor also stays unreachable if no subset suffices without the learner, as during a rebuild with three replicas.
+A floor also stays unreachable if no subset suffices without the learner, as during a rebuild with three replicas. The learner's entries may have been committed with the waiting replica's lost acknowledgement.
 
-Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndIncludesALateNode`.
+Both waits were silent. The replica now reports them, and `trust-disks` ends them. No replica votes in any new case without that command. The first is reported once a voter has asked the replica
+for a second. The second is reported after 4 s below the lowest floor, and only while a majority is connected, so that the command drops no floor which an election could still reach.
+
+## The simulation hid waits
+
+After its faults, the random simulation trusted every waiting replica of a shard in which half of the voters reported no replica. That included starting nodes and any cause of the wait.
+It now trusts a replica only if its machine has lost the marker, half of the other voters have lost their stores, and the wait names exactly those. The seeds 24, 34, 52, 55, 69 and 111 meet that condition.
+
+Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*`, `TestComparison_ReportsAFloorThatNoCandidateReaches`,
+`TestMarker_OfAReplicaThatMissedARemovalReportsItsWait` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.

@@ -96,8 +96,10 @@ func (c *Client) TrustDisks(ctx context.Context, survey *Survey, waiting []Shard
 
 // TrustDisksUntilLed repeats TrustDisks until the given shards have had a leader, and returns the trusted replicas. Without
 // shardIDs it covers the shards that have none in the first survey. A replica of a starting node reports its wait only later.
+// It trusts no node that is missing from the first survey, and no disk of a shard whose majority is down.
 func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardIDs []uint32) (trusted []ShardProblem, err error) {
 	trusted, shardIDs = []ShardProblem{}, slices.Clone(shardIDs)
+	firstStatuses := survey.Statuses
 	if len(shardIDs) == 0 {
 		shardIDs = make([]uint32, len(survey.Shards))
 		for index := range shardIDs {
@@ -112,7 +114,15 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 		if shardIDs = slices.DeleteFunc(shardIDs, func(id uint32) bool { return survey.Shards[id].HasConfirmedLeader() }); len(shardIDs) == 0 {
 			return nil
 		}
-		waiting := survey.ListWaitingReplicas(shardIDs)
+		var lateNodeID uint32
+		waiting := slices.DeleteFunc(survey.ListWaitingReplicas(shardIDs), func(replica ShardProblem) bool {
+			if firstStatuses[replica.NodeID] == nil {
+				lateNodeID = replica.NodeID
+				return true
+			}
+			report := &survey.Shards[replica.ShardID]
+			return !planner.HasMajority(report.Membership, func(voter *nodev1.Member) bool { return report.FindReplica(voter) != nil })
+		})
 		if err := c.TrustDisks(ctx, survey, waiting); err != nil {
 			return retry.MarkPermanent(err)
 		}
@@ -123,8 +133,11 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 				trusted = append(trusted, replica)
 			}
 		}
-		return fmt.Errorf(`%d shards, such as %d, have no leader after the disks of %d replicas were trusted: start a majority of their nodes, or see "onelog recover"`,
-			len(shardIDs), shardIDs[0], len(trusted))
+		advice := `start a majority of their nodes, or see "onelog recover"`
+		if lateNodeID != 0 {
+			advice = fmt.Sprintf("node %d did not answer when the command started; repeat the command to trust its disk too", lateNodeID)
+		}
+		return fmt.Errorf("%d shards, such as %d, have no leader after the disks of %d replicas were trusted: %s", len(shardIDs), shardIDs[0], len(trusted), advice)
 	})
 	return trusted, err
 }

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,6 +26,7 @@ type activation struct {
 	// votes for no shorter one, its own included.
 	hasCompared bool
 	floor       logEnd
+	floorNodeID uint32
 	// leaderlessTicks counts since the later of the last leader and the last comparison. hasLowestFloor describes that comparison.
 	leaderlessTicks int
 	hasLowestFloor  bool
@@ -33,6 +36,10 @@ type activation struct {
 	tailLoss logstore.TailLoss
 	// witnessNodeIDs have sent a voter's messages while this replica was inactive.
 	witnessNodeIDs []uint32
+	// unverifiedNodeIDs are the voters' nodes without a handshake, while the replica needs more
+	// handshakes. handshakeTicks counts from the first message of a voter in that state.
+	unverifiedNodeIDs []uint32
+	handshakeTicks    int
 }
 
 // AssumeCurrent gives the replica the host's evidence that its disk is current.
@@ -53,15 +60,37 @@ func (g *Group) IsDiskCurrent() bool {
 	return g.activation.isCurrent
 }
 
-// TrustDisk ends an overdue comparison with the answers that it has, at an operator's risk.
+// describeComparison returns which evidence the replica lacks, or "" if none is overdue.
+func (g *Group) describeComparison() string {
+	return cmp.Or(g.describeMissingAnswers(), g.describeHandshakeWait(), g.describeFloorWait())
+}
+
+// describeHandshakeWait reports a marker without the handshakes of a majority. The local
+// membership may have voters that were removed, so the shard may have a live majority.
+func (g *Group) describeHandshakeWait() string {
+	a := &g.activation
+	if len(a.unverifiedNodeIDs) == 0 || a.handshakeTicks < stableTicks {
+		return ""
+	}
+	return fmt.Sprintf("the disk may be old: it needs handshakes with a majority of its membership version %d, which may be outdated, and nodes %v have not answered",
+		g.membership.Version, slices.Sorted(slices.Values(a.unverifiedNodeIDs)))
+}
+
+// TrustDisk ends an overdue wait with the evidence that the replica has, at an operator's risk.
 func (g *Group) TrustDisk() (wasWaiting bool) {
 	if g.describeComparison() == "" {
 		return false
 	}
-	if !g.activation.hasCompared {
+	a := &g.activation
+	if !a.hasCompared {
 		g.storeInactiveVote(g.hardState.Term+trustedTermGap, g.id)
 	}
-	g.finishComparison()
+	if a.unverifiedNodeIDs = nil; a.comparison != nil {
+		g.finishComparison()
+	} else {
+		a.hasCompared = true
+		g.AssumeCurrent()
+	}
 	return true
 }
 
@@ -69,6 +98,7 @@ func (g *Group) TrustDisk() (wasWaiting bool) {
 // one. isVerified reports whether a node has found no evidence of an old disk.
 func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 	a := &g.activation
+	a.unverifiedNodeIDs = a.unverifiedNodeIDs[:0]
 	switch {
 	case g.hasDiverged():
 		return false
@@ -76,6 +106,11 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 		return true
 	case a.isCurrent || g.hasVoterWithoutComparison():
 		if !g.hasMajorityOn(isVerified) {
+			for index := range g.members {
+				if voter := &g.members[index]; voter.link != nil && !voter.isLearner && voter.nodeID != nodev1.PlaceholderNodeID && !isVerified(voter.nodeID) {
+					a.unverifiedNodeIDs = append(a.unverifiedNodeIDs, voter.nodeID)
+				}
+			}
 			return false
 		}
 		g.AssumeCurrent()
@@ -136,6 +171,9 @@ func (g *Group) reviseEvidence(nodeID uint32) {
 
 func (g *Group) tickActivation() {
 	g.tickDivergence()
+	if a := &g.activation; len(a.unverifiedNodeIDs) > 0 && len(a.witnessNodeIDs) > 0 {
+		a.handshakeTicks++
+	}
 	// A leader brings the log up to the floor, which ends the comparison.
 	switch a := &g.activation; {
 	case g.IsDiskCurrent() || g.leaderID != 0:

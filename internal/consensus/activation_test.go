@@ -297,3 +297,24 @@ func TestComparison_LowersAnUnreachableFloorNotPastTheOnlyAnswerWithTheNewestMem
 	r.advanceComparison()
 	require.EqualValues(t, 37, r.activation.floor.index)
 }
+
+func TestComparison_ReportsAFloorThatNoCandidateReaches(t *testing.T) {
+	g, _ := newLedGroup(t)
+	recordCount := len(g.hosts[3].records)
+	g.submitOperation(1, "on one disk")
+	g.runUntilIdle(connectNodes(1))
+	r := g.rollBack(3, recordCount)
+	require.True(t, g.runComparison(r, isComparisonMessage))
+	g.passFloorTimeout(r, isComparisonMessage)
+	require.False(t, r.TrustDisk(), "elections have had no time for the lowest floor")
+	g.passFloorTimeout(r, isComparisonMessage)
+	g.downNodeIDs = []uint32{1, 2}
+	require.False(t, r.TrustDisk(), "no majority is connected")
+	g.downNodeIDs = nil
+	require.Contains(t, r.GetStatus().WaitReason, "as that of node 1 does")
+	require.True(t, r.TrustDisk())
+	require.Empty(t, r.GetStatus().WaitReason)
+	g.startCampaign(2)
+	g.runUntilIdle(connectNodes(2, 3))
+	require.True(t, g.hosts[2].replica.IsLeader())
+}

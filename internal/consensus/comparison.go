@@ -183,7 +183,7 @@ func (g *Group) finishComparison() {
 	}
 	for _, received := range a.comparison.answers {
 		if received.end.compare(a.floor) > 0 {
-			a.floor = received.end
+			a.floor, a.floorNodeID = received.end, received.nodeID
 		}
 	}
 	a.comparison, a.hasCompared = nil, true
@@ -264,8 +264,8 @@ func (g *Group) recordAnswer(link Link, m *wire.Message) {
 	g.advanceComparison()
 }
 
-// describeComparison returns which answers are missing, or "" if none is overdue.
-func (g *Group) describeComparison() string {
+// describeMissingAnswers returns which answers are missing, or "" if none is overdue.
+func (g *Group) describeMissingAnswers() string {
 	c := g.activation.comparison
 	if c == nil || c.ticks < retryTicks || g.leaderID != 0 {
 		return ""

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -19,6 +20,16 @@ func (g *Group) tickFloor() {
 		g.startComparison(g.term + 1)
 		a.comparison.seeksLowestFloor = true
 	}
+}
+
+// describeFloorWait reports that no candidate has reached even the lowest floor, although a majority is connected.
+func (g *Group) describeFloorWait() string {
+	a := &g.activation
+	if !a.hasLowestFloor || a.comparison != nil || a.leaderlessTicks < floorTimeoutTicks || g.leaderID != 0 || g.IsDiskCurrent() || !g.HasLiveMajority() {
+		return ""
+	}
+	return fmt.Sprintf("the disk may be old: it votes only for a log that reaches index %d of term %d, as that of node %d does, and no such replica has won an election",
+		a.floor.index, a.floor.term, a.floorNodeID)
 }
 
 // discardLongestAnswers leaves answers that would be a complete comparison by themselves.

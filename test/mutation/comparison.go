@@ -19,4 +19,9 @@ var floorMutations = []mutation{
 		replacements: []replacement{{"internal/consensus/floor.go", " || !g.hasNewestMembership()", ""}},
 		tests:        []testName{{"internal/consensus", "TestComparison_LowersAnUnreachableFloorNotPastTheOnlyAnswerWithTheNewestMembership"}},
 	},
+	{
+		name:         "floor_trusted_without_majority",
+		replacements: []replacement{{"internal/consensus/floor.go", " || !g.HasLiveMajority()", ""}},
+		tests:        []testName{{"internal/consensus", "TestComparison_ReportsAFloorThatNoCandidateReaches"}},
+	},
 }

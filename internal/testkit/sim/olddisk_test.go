@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,23 +34,40 @@ func (s *simulation) trustDisks(machine *simNode) {
 	})
 }
 
-// trustDisksOfReducedShards overrides the wait of a shard only if all nodes run,
-// and it has lost so many replicas that no comparison can finish.
+// isDocumentedWait reports whether a replica's comparison can never finish, because its machine has rebooted and
+// half of the other voters have lost their stores. Every node must have started, and the wait must name only those voters.
+func (s *simulation) isDocumentedWait(survey *cluster.Survey, waiting cluster.ShardProblem) bool {
+	for _, node := range survey.Topology.Nodes {
+		if status := survey.Statuses[node.Id]; status == nil || status.State == nodev1.NodeStatus_STATE_STARTING {
+			return false
+		}
+	}
+	otherCount, lostNodeIDs, placeholderCount := 0, []uint32{}, 0
+	for _, voter := range survey.Shards[waiting.ShardID].Membership.Members {
+		if voter.Learner || voter.NodeId == waiting.NodeID {
+			continue
+		}
+		otherCount++
+		if status := survey.Statuses[voter.NodeId]; voter.IsPlaceholder() {
+			placeholderCount++
+		} else if status.GetNode().GetStoreId() != voter.StoreId || status.State == nodev1.NodeStatus_STATE_DAMAGED {
+			lostNodeIDs = append(lostNodeIDs, voter.NodeId)
+		}
+	}
+	slices.Sort(lostNodeIDs)
+	machine := s.nodes[slices.IndexFunc(s.nodes, func(machine *simNode) bool { return machine.id == waiting.NodeID })]
+	machine.mutex.Lock()
+	defer machine.mutex.Unlock()
+	return !machine.marker.IsCurrent(waiting.ShardID) && 2*(len(lostNodeIDs)+placeholderCount) >= otherCount &&
+		strings.Contains(waiting.Reason, fmt.Sprintf("more of the other voters, and nodes %v have not answered", lostNodeIDs))
+}
+
+// trustDisksOfReducedShards overrides only the waits of isDocumentedWait, so that any other one fails the test.
 func (s *simulation) trustDisksOfReducedShards(ctx context.Context) {
 	for clock.Sleep(ctx, 5*time.Second) == nil {
 		_ = s.runAsOperator(ctx, rejoinLimit, func(ctx context.Context, admin *cluster.Client) error {
 			survey := admin.TakeSurvey(ctx)
-			waiting := slices.DeleteFunc(survey.ListWaitingReplicas(nil), func(replica cluster.ShardProblem) bool {
-				report, voterCount, lostCount := &survey.Shards[replica.ShardID], 0, 0
-				for _, member := range report.Membership.Members {
-					if !member.Learner {
-						if voterCount++; report.FindReplica(member) == nil {
-							lostCount++
-						}
-					}
-				}
-				return len(survey.Failures) > 0 || lostCount < max(voterCount/2, 1)
-			})
+			waiting := slices.DeleteFunc(survey.ListWaitingReplicas(nil), func(replica cluster.ShardProblem) bool { return !s.isDocumentedWait(survey, replica) })
 			if len(waiting) > 0 {
 				s.logEvent("trust the disks of %v", waiting)
 			}
