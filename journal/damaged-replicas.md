@@ -53,7 +53,27 @@ Blocking the failed compaction, so that Pebble picks others, was rejected: it wo
 ## Not confined
 
 A frame of an unsealed segment has one checksum, so its shards are unknown if its [parity](damaged-last-frame.md#parity) cannot restore it. Locating a single flipped bit by its CRC would repair most such frames. It was rejected, because
-other damage to a 256 KiB frame would pass that search about once in 2,000 times. The MANIFEST, segment summaries and the tombstone of an erased replica also still damage the store.
+other damage to a 256 KiB frame would pass that search about once in 2,000 times. The tombstone of an erased replica also still damages the store.
+
+## Copies of metadata
+
+An independent check by a model flipped one bit in the MANIFEST, or in the topology, on three of five nodes. All three stores were condemned, and no shard had a leader. The identity, `FORMAT` and the summaries of
+sealed log files had the same flaw: one copy of bytes without which the store cannot open. Each now has two, and earlier releases ignore the second.
+
+The risk of a copy is its age, because a crash or an earlier release updates only the original.
+
+| File | Why the copy is current |
+|---|---|
+| `identity`, `topology`, `FORMAT` | It must share the checksum, or all other bytes, with the damaged file |
+| MANIFEST | A record counts only after the syncs of both files. Pebble appends to no MANIFEST of an earlier process, so no earlier release extends one that has a copy |
+| Summary | It is part of the same write, and has the salt |
+
+Fetching the topology from a peer was rejected: its addresses are in that file, and the node's own copy may have a fence that no running peer knows. Treating all replicas as unloaded after damage to the MANIFEST
+would copy the whole node for one bit. A search for the flipped bit would use up the only checksum.
+
+**Cost.** One more sync per MANIFEST record, and two per topology. Neither is on the path of a commit. Damage to both the checksum and the content of a small file still condemns the store.
+
+**Tests.** `TestBitFlips_InTheFramesAndMetadataOfAllNodesCondemnNoStore`, `TestOpen_RestoresTheManifestAndTheFormatFileFromTheirCopies`, `TestOpen_ReadsTheCopyOfADamagedSummary` and `TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent`.
 
 ## Measurements
 

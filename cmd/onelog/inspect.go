@@ -91,6 +91,11 @@ func inspectDirectory(fs disk.FS, directory string) (*inspectReport, error) {
 			return nil, err
 		}
 	}
+	for _, path := range []string{"identity", "topology", fs.PathJoin(node.TablesName, "FORMAT")} {
+		if _, _, err := disk.ReadVersionedFile(fs, fs.PathJoin(directory, path+disk.CopySuffix), format.CurrentVersion); errors.Is(err, disk.ErrCorrupt) {
+			report.Problems = append(report.Problems, err.Error())
+		}
+	}
 	if reason, err := disk.ReadFile(fs, fs.PathJoin(directory, "damaged"), 1); !errors.Is(err, os.ErrNotExist) {
 		report.Problems = append(report.Problems, "the node marked its store as damaged: "+string(reason))
 	}

@@ -53,7 +53,7 @@ func TestController_RebuildsBadDiskOfMetadataLeader(t *testing.T) {
 		},
 		"corrupt log":      func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/log/*") },
 		"corrupt tables":   func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/tables/*.sst") },
-		"corrupt identity": func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/identity") },
+		"corrupt identity": func(t *testing.T, directory, _ string) { corruptFile(t, directory+"/identity*") },
 	} {
 		for shardID, role := range []string{"metadata leader", "data leader"} {
 			t.Run(name+" on the "+role, func(t *testing.T) {

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 
@@ -111,10 +112,27 @@ func (d directory) eraseStore() error {
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
 		return err
 	}
-	if err := d.removeFiles(identityName, topologyName, damagedName, formerNodesName); err != nil {
+	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix, damagedName, formerNodesName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)
+}
+
+// restoreFiles replaces a damaged identity or topology with its copy.
+func (d directory) restoreFiles(logger *slog.Logger) error {
+	for _, name := range []string{identityName, topologyName} {
+		if isRestored, err := disk.RestoreFromCopy(d.fs, d.joinPath(name)); err != nil {
+			return err
+		} else if isRestored {
+			logger.Warn("restored a damaged file from its copy", "path", d.joinPath(name))
+		}
+	}
+	return nil
+}
+
+// updateCopies precedes each opening of the store, which an earlier release or a crash may have left without current copies.
+func (d directory) updateCopies() error {
+	return errors.Join(disk.UpdateCopy(d.fs, d.joinPath(identityName)), disk.UpdateCopy(d.fs, d.joinPath(topologyName)))
 }
 
 // loadIdentity returns nil if the directory has no store.

@@ -84,6 +84,9 @@ func New(config Config) (*Node, error) {
 	if n.lock, err = config.FS.Lock(n.directory.joinPath(LockName)); err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by another process: %w", config.DataDirectory, err)
 	}
+	if err := n.directory.restoreFiles(config.Logger); err != nil {
+		return nil, errors.Join(err, n.lock.Close())
+	}
 	identity, err := n.directory.loadIdentity()
 	if errors.Is(err, disk.ErrCorrupt) {
 		err = nil // Run reports it.
@@ -180,6 +183,9 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 		return fmt.Errorf("%w: %w", topology.CheckStoreIsCurrent(identity.NodeId, identity.StoreId), disk.ErrCorrupt)
 	}
 	if err := n.directory.checkSubdirectories(); err != nil {
+		return err
+	}
+	if err := n.directory.updateCopies(); err != nil {
 		return err
 	}
 	s, err := openStore(n, identity)

@@ -19,7 +19,10 @@ func (d directory) writeTopology(topology *nodev1.Topology) error {
 		return err
 	}
 	// A version that this release does not support is marked after the upgrade.
-	return disk.WriteFile(d.fs, d.joinPath(topologyName), getFileVersion(topology), payload)
+	if err := disk.WriteFile(d.fs, d.joinPath(topologyName), getFileVersion(topology), payload); err != nil {
+		return err
+	}
+	return disk.UpdateCopy(d.fs, d.joinPath(topologyName))
 }
 
 func getFileVersion(topology *nodev1.Topology) uint32 {

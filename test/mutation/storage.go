@@ -42,6 +42,11 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/logstore", "TestOpen_ClassifiesLastFrameWithSeveralDamagedSectors"}},
 	},
 	{
+		name:         "outdated_copy_restores_file",
+		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
+		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},
+	},
+	{
 		name:         "damaged_log_is_a_witness",
 		replacements: []replacement{{"internal/consensus/comparison.go", "RejectHint: uint64(tailLoss),", "RejectHint: uint64(tailLoss) * 0,"}},
 		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},

@@ -17,7 +17,7 @@ import (
 const TemporarySuffix = ".tmp"
 
 // A file of WriteFile is a CRC32C of the remainder, a version and the payload.
-const fileHeaderSize = 8
+const checksumSize, fileHeaderSize = 4, 8
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -69,21 +69,34 @@ func ReadFile(fs FS, path string, version uint32) ([]byte, error) {
 
 // ReadVersionedFile is ReadFile for a file of any version up to maxVersion.
 func ReadVersionedFile(fs FS, path string, maxVersion uint32) (payload []byte, version uint32, err error) {
-	file, err := fs.Open(path)
+	data, err := ReadBytes(fs, path)
 	if err != nil {
-		return nil, 0, fmt.Errorf("read %s: %w", path, err)
+		return nil, 0, err
 	}
-	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, 0, fmt.Errorf("read %s: %w", path, err)
-	}
-	if len(data) < fileHeaderSize || binary.LittleEndian.Uint32(data) != UpdateChecksum(0, data[4:]) {
+	if !hasValidChecksum(data) {
 		return nil, 0, fmt.Errorf("read %s: checksum mismatch: %w", path, ErrCorrupt)
 	}
 	if version = binary.LittleEndian.Uint32(data[4:]); version > maxVersion {
 		return nil, 0, fmt.Errorf("read %s: version %d, expected %d: %w", path, version, maxVersion, ErrNewerFormat)
 	}
 	return data[fileHeaderSize:], version, nil
+}
+
+func hasValidChecksum(data []byte) bool {
+	return len(data) >= fileHeaderSize && binary.LittleEndian.Uint32(data) == UpdateChecksum(0, data[checksumSize:])
+}
+
+// ReadBytes returns the content of the file at path, without any check.
+func ReadBytes(fs FS, path string) (data []byte, err error) {
+	file, err := fs.Open(path)
+	if err == nil {
+		data, err = io.ReadAll(file)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return data, nil
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

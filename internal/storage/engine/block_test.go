@@ -47,7 +47,7 @@ func TestRewrite_SurvivesAClientsFailedReadOfTheTableThatItDivides(t *testing.T)
 			if operation.Kind == simdisk.KindRead && failsReads.Load() {
 				return syscall.EIO
 			}
-			if operation.Kind == simdisk.KindSync && strings.Contains(operation.Path, "MANIFEST") && syncCount.Add(1) == 2 {
+			if operation.Kind == simdisk.KindSync && strings.Contains(operation.Path, "MANIFEST") && !strings.HasSuffix(operation.Path, ".copy") && syncCount.Add(1) == 2 {
 				<-resume
 			}
 			return nil

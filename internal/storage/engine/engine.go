@@ -163,6 +163,11 @@ func RefuseNewerFormat(options Options) error {
 func (e *Engine) openDatabase() error {
 	fs, directory := e.options.FS, e.options.Directory
 	formatPath := fs.PathJoin(directory, formatFileName)
+	if isRestored, err := disk.RestoreFromCopy(fs, formatPath); err != nil {
+		return err
+	} else if isRestored {
+		e.options.Logger.Warn("restored a damaged file from its copy", "path", formatPath)
+	}
 	_, err := disk.ReadFile(fs, formatPath, formatVersion)
 	stagingPath := fs.PathJoin(directory, stagingDirectory)
 	isNew := e.options.Create && errors.Is(err, os.ErrNotExist)
@@ -170,7 +175,7 @@ func (e *Engine) openDatabase() error {
 		err = disk.MakeDirectory(fs, directory)
 	} else if err == nil {
 		// The staged tables may have taken the space that the copy of the MANIFEST needs.
-		err = cmp.Or(fs.RemoveAll(stagingPath), e.loadDamage(), recoverManifest(fs, directory))
+		err = cmp.Or(fs.RemoveAll(stagingPath), e.loadDamage(), e.recoverManifest(), disk.UpdateCopy(fs, formatPath))
 	}
 	if err != nil {
 		return markCorruption(err)

@@ -108,6 +108,11 @@ func TestEngine_ReturnsAnErrorAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 				for _, isScanOnly := range []bool{false, true} {
 					device := original.Clone()
 					require.NoError(t, device.FlipBit(file.Path, bitOffset))
+					if strings.Contains(file.Path, "MANIFEST") {
+						// The other file would restore it.
+						other := strings.TrimSuffix(file.Path+disk.CopySuffix, disk.CopySuffix+disk.CopySuffix)
+						require.NoError(t, device.Mount().Remove(other))
+					}
 					model, err := readDamagedDisk(t, device, models, isLikely, isScanOnly)
 					switch {
 					case err != nil && isTable(file.Path):
@@ -125,6 +130,27 @@ func TestEngine_ReturnsAnErrorAndNoWrongDataWhenBitIsFlipped(t *testing.T) {
 				}
 			}
 			require.True(t, file.Size == 0 || detectedCount > 0, file.Path)
+		}
+	})
+}
+
+func TestOpen_RestoresTheManifestAndTheFormatFileFromTheirCopies(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		flushed, models := createFlushedDisk(t)
+		reopened := flushed.Clone()
+		_, err := readDamagedDisk(t, reopened, models, true, false)
+		require.NoError(t, err)
+		for original, name := range map[*simdisk.Disk]string{flushed: "MANIFEST", reopened: formatFileName} {
+			for _, file := range original.ListFiles() {
+				for offset := file.Size - 1; offset >= 0 && strings.Contains(file.Path, name); offset -= 1 + file.Size/40 {
+					device := original.Clone()
+					require.NoError(t, device.FlipBit(file.Path, 8*offset))
+					model, err := readDamagedDisk(t, device, models, true, false)
+					require.NoError(t, err, "%s offset %d", file.Path, offset)
+					require.True(t, model.isEqual(models[2]), "%s offset %d gives index %d", file.Path, offset, model.index)
+				}
+			}
 		}
 	})
 }
@@ -151,7 +177,8 @@ func TestOpen_ReturnsErrCorruptWhenFileIsMissing(t *testing.T) {
 		original, _ := createFlushedDisk(t)
 		for _, file := range original.ListFiles() {
 			if device := original.Clone(); !strings.HasSuffix(file.Path, "LOCK") {
-				require.NoError(t, device.Mount().Remove(file.Path))
+				require.NoError(t, device.Mount().Remove(strings.TrimSuffix(file.Path, disk.CopySuffix)))
+				require.NoError(t, device.Mount().RemoveAll(strings.TrimSuffix(file.Path, disk.CopySuffix)+disk.CopySuffix))
 				_, err := openExisting(device, &callbackLog{})
 				require.ErrorIs(t, err, disk.ErrCorrupt, file.Path)
 			}

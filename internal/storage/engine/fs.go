@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 const spaceRetryDelay = 100 * time.Millisecond
@@ -107,7 +109,12 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	// Pebble creates a MANIFEST, creates its marker and removes the old marker
 	// with no directory sync in between. A power loss could reorder those.
 	fs.writeMetadata(func() error { return file.setFile(fs.FS.Create(name, category)) })
-	return file, fs.syncParent(name)
+	if !isManifest(fs.PathBase(name)) {
+		return file, fs.syncParent(name)
+	}
+	copyFile := &metadataFile{fs: fs}
+	fs.writeMetadata(func() error { return copyFile.setFile(fs.FS.Create(name+disk.CopySuffix, category)) })
+	return manifestFile{file, copyFile}, fs.syncParent(name)
 }
 
 func (fs *guardedFS) syncParent(name string) error {
@@ -171,6 +178,9 @@ func (fs *guardedFS) Remove(name string) error {
 	// A staged table that is its file's last link belongs to a failed ingestion, and the cause may be a lack of space.
 	if fs.failure.Load() != nil || fs.pool.removeLink(name, !fs.isStaged(name)) {
 		return nil
+	}
+	if isManifest(fs.PathBase(name)) {
+		_ = fs.FS.Remove(name + disk.CopySuffix) // The next Open removes a copy that remains.
 	}
 	return fs.checkOpenError(fs.FS.Remove(name))
 }

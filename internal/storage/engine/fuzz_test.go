@@ -49,12 +49,13 @@ func FuzzCheckManifestRecords(f *testing.F) {
 			require.NoError(t, err)
 			require.NoError(t, writer.Flush())
 		}
-		require.NoError(t, checkManifestRecords(file.Bytes()))
+		_, err := checkManifestRecords(file.Bytes())
+		require.NoError(t, err)
 		data := bytes.Clone(file.Bytes())
 		start := int(offset) % len(data)
 		end := min(start+int(size), len(data))
 		clear(data[start:end])
-		err := checkManifestRecords(data)
+		_, err = checkManifestRecords(data)
 		if start >= lastOffset {
 			require.NoError(t, err)
 		} else if end <= lastOffset && !bytes.Equal(data, file.Bytes()) {

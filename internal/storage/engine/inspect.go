@@ -53,7 +53,7 @@ type TableReport struct {
 func Inspect(fs disk.FS, directory string) (*Report, error) {
 	_, err := disk.ReadFile(fs, fs.PathJoin(directory, formatFileName), formatVersion)
 	if err == nil {
-		_, _, err = verifyManifest(fs, directory)
+		err = verifyManifest(fs, directory)
 	}
 	e := newEngine(Options{FS: fs, Directory: directory})
 	defer e.cancel(ErrClosed)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -18,49 +20,106 @@ import (
 // size (2), a type (1) and a payload.
 const chunkHeaderSize = 7
 
+func isManifest(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
+
+// manifestFile writes a MANIFEST and its copy, whose name Pebble ignores. A record counts once both are synced.
+type manifestFile struct {
+	*metadataFile
+	copyFile *metadataFile
+}
+
+func (f manifestFile) Write(data []byte) (int, error) {
+	_, _ = f.metadataFile.Write(data) // guardedFS records any error.
+	return f.copyFile.Write(data)
+}
+
+func (f manifestFile) Sync() error { return errors.Join(f.metadataFile.Sync(), f.copyFile.Sync()) }
+
+func (f manifestFile) SyncData() error { return f.Sync() }
+
+func (f manifestFile) Close() error { return errors.Join(f.metadataFile.Close(), f.copyFile.Close()) }
+
 // recoverManifest verifies the current MANIFEST and makes it durable. After a
 // process crash its last record may be in the page cache only. Pebble would
 // use that record, and delete the tables that it replaces, without a sync.
 //
-// It writes a copy, because no sync writes the pages of one that has failed.
-func recoverManifest(fs disk.FS, directory string) error {
-	path, data, err := verifyManifest(fs, directory)
+// It writes new files, because no sync writes the pages of one that has failed.
+// Both files have every record that counts, so the one with more valid records is right.
+func (e *Engine) recoverManifest() error {
+	fs, directory := e.options.FS, e.options.Directory
+	path, err := findManifest(fs, directory)
 	if err != nil {
 		return err
 	}
-	return disk.ReplaceFile(fs, path, data)
+	data, validSize, err := readManifest(fs, path)
+	copied, copiedSize, copyError := readManifest(fs, path+disk.CopySuffix)
+	for _, readError := range []error{err, copyError} {
+		if readError != nil && !errors.Is(markCorruption(readError), disk.ErrCorrupt) {
+			return readError
+		}
+	}
+	if copyError == nil && copiedSize > validSize {
+		e.options.Logger.Warn("restoring a damaged or torn MANIFEST from its copy", "path", path, "error", err)
+		data = copied
+	} else if err != nil {
+		return err
+	}
+	if err := disk.ReplaceFile(fs, path, data); err != nil {
+		return err
+	}
+	// An earlier release deletes no copies.
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if err == nil && isManifest(name) && strings.HasSuffix(name, disk.CopySuffix) {
+			err = fs.Remove(fs.PathJoin(directory, name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return disk.IgnoreFullDisk(disk.ReplaceFile(fs, path+disk.CopySuffix, data))
 }
 
-// verifyManifest checks the current MANIFEST and returns its path and content.
-func verifyManifest(fs disk.FS, directory string) (string, []byte, error) {
+// verifyManifest checks the current MANIFEST, and its copy if there is one.
+func verifyManifest(fs disk.FS, directory string) error {
+	path, err := findManifest(fs, directory)
+	if err != nil {
+		return err
+	}
+	if _, _, err := readManifest(fs, path); err != nil {
+		return err
+	}
+	if _, _, err := readManifest(fs, path+disk.CopySuffix); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// findManifest returns the path of the current MANIFEST.
+func findManifest(fs disk.FS, directory string) (string, error) {
 	name, err := atomicfs.ReadMarker(fs, directory, "manifest")
-	if err != nil {
-		return "", nil, err
+	if err == nil && name == "" {
+		err = fmt.Errorf("no MANIFEST marker: %w", disk.ErrCorrupt)
 	}
-	if name == "" {
-		return "", nil, fmt.Errorf("no MANIFEST marker: %w", disk.ErrCorrupt)
+	return fs.PathJoin(directory, name), err
+}
+
+// readManifest returns a MANIFEST and the size of its records before the first invalid one, also with disk.ErrCorrupt.
+func readManifest(fs disk.FS, path string) (data []byte, validSize int, err error) {
+	if data, err = disk.ReadBytes(fs, path); err != nil {
+		return nil, 0, err
 	}
-	path := fs.PathJoin(directory, name)
-	file, err := fs.Open(path)
-	if err != nil {
-		return "", nil, err
+	if validSize, err = checkManifestRecords(data); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
 	}
-	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return "", nil, err
-	}
-	if err := checkManifestRecords(data); err != nil {
-		return "", nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return path, data, nil
+	return data, validSize, err
 }
 
 // checkManifestRecords fails if a valid record follows an invalid one. Each
 // record is synced before the next is written, so only the last can be torn,
 // but Pebble treats any invalid record as the end of the file.
-func checkManifestRecords(data []byte) error {
+func checkManifestRecords(data []byte) (validSize int, _ error) {
 	reader := record.NewReader(bytes.NewReader(data), 0)
-	validSize := 0
 	for {
 		payload, err := reader.Next()
 		if err == nil {
@@ -72,14 +131,14 @@ func checkManifestRecords(data []byte) error {
 		validSize = int(reader.Offset())
 	}
 	if validSize == 0 {
-		return fmt.Errorf("no valid record: %w", disk.ErrCorrupt)
+		return 0, fmt.Errorf("no valid record: %w", disk.ErrCorrupt)
 	}
 	for offset := validSize + chunkHeaderSize; offset+chunkHeaderSize <= len(data); offset++ {
 		if isRecordStart(data[offset:]) {
-			return fmt.Errorf("invalid record at offset %d precedes a valid one at %d: %w", validSize, offset, disk.ErrCorrupt)
+			return validSize, fmt.Errorf("invalid record at offset %d precedes a valid one at %d: %w", validSize, offset, disk.ErrCorrupt)
 		}
 	}
-	return nil
+	return validSize, nil
 }
 
 // isRecordStart reports whether data begins with the valid first chunk of a

@@ -74,7 +74,7 @@ func (r *recovery) loadFooters(pending chains, moved []uint64) error {
 	slices.Reverse(descending)
 	for sequence := r.control.sealedSequence; sequence >= r.control.firstSequence; sequence-- {
 		s := r.newSegment(sequence)
-		f, size, err := readFooter(r.directory, r.directory.getPath(sequence, segmentSuffix), s.salt)
+		f, size, err := r.readFooter(r.directory.getPath(sequence, segmentSuffix), s.salt)
 		if err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (r *recovery) loadFooters(pending chains, moved []uint64) error {
 }
 
 func (r *recovery) loadMovedFooter(pending chains, s *segment) error {
-	f, size, err := readFooter(r.directory, r.directory.getPath(s.sequence, movedSuffix), s.salt)
+	f, size, err := r.readFooter(r.directory.getPath(s.sequence, movedSuffix), s.salt)
 	if err != nil {
 		return err
 	}

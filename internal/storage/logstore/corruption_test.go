@@ -67,7 +67,7 @@ func TestStore_ReportsOrToleratesEveryBitFlip(t *testing.T) {
 				outcomes[outcome]++
 			}
 		}
-		require.Len(t, outcomes, 4, "%v", outcomes)
+		require.ElementsMatch(t, []string{"", "Replay", "ReadEntries"}, slices.Collect(maps.Keys(outcomes)), "no single bit fails Open")
 	})
 }
 
@@ -88,6 +88,28 @@ func (h *harness) readEverything() (call string, err error) {
 		}
 	}
 	return "", nil
+}
+
+func TestOpen_ReadsTheCopyOfADamagedSummary(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, base *harness) {
+		base.writeEveryFileKind()
+		base.close()
+		report, err := Inspect(base.disk.Mount(), testDirectory)
+		require.NoError(t, err)
+		// The distances from the end are in the CRC, the size and the summary.
+		for _, distance := range []int64{1, 5, 8, 12} {
+			h := newHarness(t, base.disk.Clone(), base.history...)
+			for _, file := range report.Files {
+				if file.State == "sealed" || file.State == "moved" {
+					require.NoError(t, h.disk.FlipBit(testDirectory+"/"+file.Name, 8*(file.SizeBytes-distance)))
+				}
+			}
+			_, err := Inspect(h.disk.Mount(), testDirectory)
+			require.ErrorIs(t, err, disk.ErrCorrupt)
+			_, err = h.readEverything()
+			require.NoError(t, err)
+		}
+	})
 }
 
 func TestOpen_ReportsDamagedFrameThatSyncedFramesFollow(t *testing.T) {

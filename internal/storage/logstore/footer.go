@@ -1,10 +1,12 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,15 +16,16 @@ import (
 
 // A footer ends a sealed segment or a moved file:
 //
-//	one location table per shard | summary | summary size (4) | salted summary CRC (4)
+//	copy | one location table per shard | summary | summary size (4) | salted summary CRC (4)
 //
+// The copy repeats the last three parts, and ends with a tag by which it is found. Earlier releases ignore it.
 // Open reads only the summary. A location table is read when its entries are.
 const footerTrailerSize = 8
 
 // Generous estimates of a footer's size per record and per shard.
 const (
 	footerBytesPerRecord = 12
-	footerBytesPerShard  = 64
+	footerBytesPerShard  = 128
 )
 
 // ErrChecksum reports a damaged record or location table. Each belongs to one shard. It wraps disk.ErrCorrupt.
@@ -66,13 +69,19 @@ type footer struct {
 	extents  []footerExtent
 	// checkpoint is empty in a moved file.
 	checkpoint []byte
+	// copySize is set by encodeFooter.
+	copySize int64
+	// isFromCopy is set by decodeFooter if the summary is damaged.
+	isFromCopy bool
 }
+
+func getCopyTag(salt uint64) []byte { return binary.LittleEndian.AppendUint64(nil, ^salt) }
 
 // encodeFooter returns the footer's bytes and sets each table, except for its offset.
 func encodeFooter(f *footer, salt uint64) []byte {
-	sizeEstimate := len(f.checkpoint) + footerTrailerSize
+	sizeEstimate := 0
 	for _, e := range f.extents {
-		sizeEstimate += footerBytesPerShard + len(e.locations)*footerBytesPerRecord
+		sizeEstimate += len(e.locations) * footerBytesPerRecord
 	}
 	data := make([]byte, 0, sizeEstimate)
 	summary := appendUvarints(nil, uint64(f.dataSize), uint64(len(f.extents)))
@@ -84,20 +93,23 @@ func encodeFooter(f *footer, salt uint64) []byte {
 		summary = binary.LittleEndian.AppendUint32(summary, e.table.checksum)
 	}
 	summary = append(summary, f.checkpoint...)
-	data = binary.LittleEndian.AppendUint32(append(data, summary...), uint32(len(summary)))
-	return binary.LittleEndian.AppendUint32(data, disk.UpdateChecksum(uint32(salt), summary))
+	checksum, tag := disk.UpdateChecksum(uint32(salt), summary), getCopyTag(salt)
+	summary = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(summary, uint32(len(summary))), checksum)
+	f.copySize = int64(len(summary) + len(tag))
+	return slices.Concat(summary, tag, data, summary)
 }
 
 // setTableOffsets sets the offset of each table, given that of the footer.
 func (f *footer) setTableOffsets(offset int64) {
+	offset += f.copySize
 	for i := range f.extents {
 		f.extents[i].table.offset = uint32(offset)
 		offset += int64(f.extents[i].table.size)
 	}
 }
 
-func readFooter(d directory, path string, salt uint64) (f *footer, fileSize int64, err error) {
-	err = d.useFile(path, func(file vfs.File) error {
+func (r *recovery) readFooter(path string, salt uint64) (f *footer, fileSize int64, err error) {
+	err = r.directory.useFile(path, func(file vfs.File) error {
 		info, err := file.Stat()
 		if err == nil {
 			fileSize = info.Size()
@@ -105,32 +117,63 @@ func readFooter(d directory, path string, salt uint64) (f *footer, fileSize int6
 		}
 		return err
 	})
+	if err == nil && f.isFromCopy && !slices.Contains(r.damagedSummaryPaths, path) {
+		r.damagedSummaryPaths = append(r.damagedSummaryPaths, path)
+	}
 	return f, fileSize, err
+}
+
+// readSummary returns the summary whose trailer ends at end, or nil if that is invalid.
+func readSummary(file io.ReaderAt, end int64, salt uint64) ([]byte, error) {
+	if end < footerTrailerSize {
+		return nil, nil
+	}
+	trailer, err := readRange(file, end-footerTrailerSize, footerTrailerSize, nil)
+	if err != nil {
+		return nil, err
+	}
+	size := int64(binary.LittleEndian.Uint32(trailer))
+	if size > end-footerTrailerSize {
+		return nil, nil
+	}
+	summary, err := readRange(file, end-footerTrailerSize-size, size, nil)
+	if err != nil || disk.UpdateChecksum(uint32(salt), summary) != binary.LittleEndian.Uint32(trailer[4:]) {
+		return nil, err
+	}
+	return summary, nil
+}
+
+// readSummaryCopy returns the copy of the summary, or nil, and the offset of the first location table.
+func readSummaryCopy(file io.ReaderAt, fileSize int64, salt uint64) (summary []byte, tableOffset int64, err error) {
+	data, err := readRange(file, 0, fileSize, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	tag := getCopyTag(salt)
+	end := bytes.LastIndex(data, tag)
+	summary, err = readSummary(file, int64(end), salt)
+	return summary, int64(end + len(tag)), err
 }
 
 func decodeFooter(file io.ReaderAt, fileSize int64, salt uint64) (*footer, error) {
 	errInvalid := fmt.Errorf("invalid footer in file of %d bytes: %w", fileSize, disk.ErrCorrupt)
-	if fileSize < footerTrailerSize || fileSize > math.MaxUint32 {
+	if fileSize > math.MaxUint32 {
 		return nil, errInvalid
 	}
-	trailer, err := readRange(file, fileSize-footerTrailerSize, footerTrailerSize, nil)
+	var copyEnd int64
+	summary, err := readSummary(file, fileSize, salt)
+	isFromCopy := summary == nil && err == nil
+	if isFromCopy {
+		summary, copyEnd, err = readSummaryCopy(file, fileSize, salt)
+	}
 	if err != nil {
 		return nil, err
-	}
-	summarySize := int64(binary.LittleEndian.Uint32(trailer))
-	offset := fileSize - footerTrailerSize - summarySize
-	if offset < 0 {
+	} else if summary == nil {
 		return nil, errInvalid
 	}
-	summary, err := readRange(file, offset, summarySize, nil)
-	if err != nil {
-		return nil, err
-	}
-	if disk.UpdateChecksum(uint32(salt), summary) != binary.LittleEndian.Uint32(trailer[4:]) {
-		return nil, errInvalid
-	}
+	offset := fileSize - footerTrailerSize - int64(len(summary))
 	decoder := wire.NewDecoder(summary)
-	f := &footer{dataSize: int64(readUint32(&decoder))}
+	f := &footer{dataSize: int64(readUint32(&decoder)), isFromCopy: isFromCopy}
 	f.extents = make([]footerExtent, decoder.ReadCount())
 	for i := range f.extents {
 		f.extents[i] = footerExtent{
@@ -140,7 +183,8 @@ func decodeFooter(file io.ReaderAt, fileSize int64, salt uint64) (*footer, error
 		offset -= int64(f.extents[i].table.size)
 	}
 	f.checkpoint = decoder.ReadRaw(decoder.Len())
-	if decoder.Err() != nil || offset < f.dataSize {
+	// In a truncated file the tables do not follow the copy.
+	if decoder.Err() != nil || offset < f.dataSize || isFromCopy && offset != copyEnd {
 		return nil, errInvalid
 	}
 	f.setTableOffsets(offset)

@@ -47,6 +47,8 @@ func Inspect(fs disk.FS, path string) (*Report, error) {
 		return nil, fmt.Errorf("inspect log: final frame %d has flipped bits: %w", r.frameNumber+1, disk.ErrCorrupt)
 	case r.control.tailLoss == TailLossCertain:
 		return nil, fmt.Errorf("inspect log: a start has found synced frames missing, and not every replica has caught up since: %w", disk.ErrCorrupt)
+	case len(r.damagedSummaryPaths) > 0:
+		return nil, fmt.Errorf("inspect log: the summaries of %v are damaged, and a start reads their copies: %w", r.damagedSummaryPaths, disk.ErrCorrupt)
 	case r.tailLoss == TailLossPossible:
 		report.Warnings = append(report.Warnings, fmt.Sprintf("final frame %d is torn or damaged", r.frameNumber+1))
 	}

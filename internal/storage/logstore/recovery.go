@@ -24,6 +24,8 @@ type recovery struct {
 	// discardedTrailers are the last blocks of such frames, without data.
 	discardedTrailers []blockWrite
 	restoredFrames    []restoredFrame
+	// damagedSummaryPaths are the files whose summary was read from its copy.
+	damagedSummaryPaths []string
 }
 
 func recoverLog(d directory) (*recovery, error) {
@@ -62,7 +64,7 @@ func (r *recovery) loadNewestCheckpoint() error {
 	if sequence == 0 {
 		return nil
 	}
-	f, _, err := readFooter(r.directory, r.directory.getPath(sequence, segmentSuffix), r.control.getSalt(sequence))
+	f, _, err := r.readFooter(r.directory.getPath(sequence, segmentSuffix), r.control.getSalt(sequence))
 	if err != nil {
 		return err
 	}

@@ -106,6 +106,9 @@ func openStore(options Options) (*Store, error) {
 	for _, restored := range r.restoredFrames {
 		options.Logger.Warn("restoring a damaged or torn log frame from its parity", "frame", restored.number, "segment", restored.segment.sequence)
 	}
+	for _, path := range r.damagedSummaryPaths {
+		options.Logger.Warn("reading the damaged summary of a log file from its copy", "path", path)
+	}
 	if err := r.repairTail(); err != nil {
 		return nil, errors.Join(err, closeSegments(r.getUnsealedSegments()))
 	}

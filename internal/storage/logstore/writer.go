@@ -256,7 +256,7 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 // room for the footer, so that sealing normally needs no free disk space.
 func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
 	footerSize := (w.active.recordCount+int64(recordCount))*footerBytesPerRecord +
-		int64(len(w.tails)*footerBytesPerShard+len(w.store.index.nodeState))
+		int64(len(w.tails)*footerBytesPerShard+2*len(w.store.index.nodeState))
 	capacity := w.active.size
 	if !w.store.isSuitableSize(capacity) {
 		// An entry's age counts from the start of its segment, which may be from a start with larger budgets.

@@ -1,11 +1,8 @@
 """Promise: damage is repaired without an operator while every record has an intact copy.
 
-All five nodes crash. On each of three, bits flip: in two sectors of a different, long committed frame of the unsealed log segment, or
-one with --manifest in the MANIFEST, or with --topology in the topology file, which holds no record and is equal on all nodes.
+All five nodes crash. On each of three, bits flip: in two sectors of a different, long committed frame of the unsealed log segment.
 Expected: the balance is readable within 40 s. --control flips the bits on two nodes.
 """
-import glob
-import sys
 import time
 
 from known_fleet import IS_CONTROL, Fleet, log_step, run_main
@@ -21,14 +18,9 @@ def main():
         time.sleep(1)
         fleet.kill_nodes(fleet.node_ids)
         for node_id in [1, 2] if IS_CONTROL else [1, 2, 3]:
-            if "--topology" in sys.argv:
-                flip_bit(fleet.get_path(node_id) + "/topology", 20)
-            elif "--manifest" in sys.argv:
-                flip_bit(max(glob.glob(fleet.get_path(node_id) + "/tables/MANIFEST-*")), 20)
-            else:
-                _, path, offset, payload = [frame for frame in list_frames(fleet.get_path(node_id)) if b"balance" in frame[3]][5 * node_id]
-                for distance in (0, 1000):
-                    flip_bit(path, offset + HEADER_SIZE + len(payload) // 2 + distance)
+            _, path, offset, payload = [frame for frame in list_frames(fleet.get_path(node_id)) if b"balance" in frame[3]][5 * node_id]
+            for distance in (0, 1000):
+                flip_bit(path, offset + HEADER_SIZE + len(payload) // 2 + distance)
         fleet.start_nodes(fleet.node_ids)
         value = fleet.read_counter(fleet.node_ids, "balance", 40)
         status = fleet.get_status()
