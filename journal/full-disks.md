@@ -44,4 +44,4 @@ which limits the extra writes to four times the flushes.
 
 ## Left open
 
-Deletes with idempotency keys, or of absent keys, can use up the reserve. An excluded replica of more than about 1 GiB cannot stage its snapshot until the shard has shrunk to that size.
+Deletes with idempotency keys, or of absent keys, can use up the reserve. See reserve-used-up.md for that, and for the snapshots of large replicas.

@@ -17,9 +17,22 @@ replicas would keep a rebuilt node from ever getting as full as its peers.
 
 Pausing a node's appends while a rewrite is pending was built first, and still left a node stuck in 4 of 15 runs. A trace showed that no rewrite was pending until none fitted.
 
-**What remains.** An excluded replica stages its snapshot beside its tables, so one of more than about 1 GiB waits until the shard shrinks, the disk grows, or the replica is moved. Dropping its tables first
-would remove a copy while it still counts as a voter. The controller still chooses nodes without their free space, so a move to a full node waits for space. Another program can still take the reserve.
+**What remains.** The controller still chooses nodes without their free space, so a move to a full node waits for space. Another program can still take the reserve.
 
 **Cost.** In a shard below 80 MiB, a flush looks up every deleted key. In one of 4 GB it looks up 1% of them.
 
 **Tests.** The two `TestFullDisks_KeepTheReserve` tests, `TestSetOutOfSpace_FreesOverwrittenBytesBelowAQuarterOfAShard` and `TestFlush_ReclaimsOneLargeRecordAmongEvery32DeletedOnes`.
+
+## Snapshots of large replicas
+
+An excluded replica stages its snapshot beside its tables, but the reserve held at most 512 MiB of a shard, which is what a rewrite needs. A node of large shards therefore stayed excluded although its data had shrunk to fit.
+
+The reserve now holds the whole largest shard. A snapshot must not grow an excluded replica, so each one that is allowed also fits. Measuring visits every shard, so a node with space only keeps a bound: the last measurement plus the bytes of flushes and snapshots since.
+
+**Rejected.** Dropping the tables first removes a copy while it still counts as a voter. Removing and adding the replica needs the controller, and the new one is refused while the node is out of space.
+
+**Wrong guess.** Four concurrent snapshots seemed able to take each other's space for ever, and receiving one at a time was built. Its simulation passed without it in 10 of 10 schedules, so it was removed.
+
+**Cost.** A node gives up one shard's size in capacity, not 512 MiB: 0.6% with 167 equal replicas, 6% with 16, and half with one.
+
+**Test.** `TestMeasureWorkspace_LeavesAnExcludedNodeRoomForItsLargestShard`. A shard above the old limit is too large for the simulation.

@@ -18,8 +18,8 @@ import (
 // A node keeps a reserve of free disk space for what frees space: deletes, flushes, rewrites
 // and changes of membership. See journal/full-disks.md.
 
-// maxWorkspace exceeds what the rewrite of a large shard writes before it frees any table.
-const maxWorkspace = 512 << 20
+// minSpareSpace exceeds what a node writes between two samples. With less above its targets, each sample measures the shards.
+const minSpareSpace = 512 << 20
 
 // newReplicaDelay follows a new replica that did not fit, because each attempt takes the reserve for a moment.
 const newReplicaDelay = 10 * time.Second
@@ -46,7 +46,7 @@ type spaceSample struct {
 	freeBytes int64
 	// The accepted writes need a flush, and the log may need a further segment.
 	memtableBytes, segmentSize int64
-	// workspace is what the rewrite of a shard needs, and baseBytes is the part of the reserve for all else.
+	// workspace is the largest shard, whose snapshot is staged beside its tables, and baseBytes is the part of the reserve for all else.
 	workspace, baseBytes int64
 	// droppableBytes is what the log can free after flushes.
 	droppableBytes int64
@@ -88,6 +88,22 @@ type spaceMonitor struct {
 	report atomic.Pointer[spaceReport]
 	// newReplicaTime is the elapsed time until which no new replica is received.
 	newReplicaTime atomic.Int64
+	// shardSizeBase is nil, or the last measured size of the largest shard minus the bytes that had been added to the tables by then.
+	shardSizeBase atomic.Pointer[int64]
+}
+
+// measureWorkspace calls getLargestShardSize, which visits every shard, only if a snapshot of that size may not fit in spareBytes.
+func (m *spaceMonitor) measureWorkspace(spareBytes int64, stats engine.Stats, getLargestShardSize func() int64) (size int64, isMeasured bool) {
+	sizeBound, addedBytes := int64(stats.TableBytes), int64(stats.FlushBytes+stats.SnapshotBytes)
+	if base := m.shardSizeBase.Load(); base != nil {
+		sizeBound = min(sizeBound, *base+addedBytes)
+	}
+	if spareBytes >= minSpareSpace+sizeBound {
+		return 0, false
+	}
+	size = getLargestShardSize()
+	m.shardSizeBase.Store(new(size - addedBytes))
+	return size, true
 }
 
 func (m *spaceMonitor) initialize() {
@@ -128,8 +144,8 @@ func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
 	}
 	// A memtable that is being flushed counts twice: in memory, and as a table.
 	logMargin := 2*sample.memtableBytes + sample.segmentSize
-	if sample.freeBytes < logTarget+logMargin+maxWorkspace {
-		sample.workspace, sample.droppableBytes = min(s.engine.GetLargestShardSize(), maxWorkspace), s.log.GetDroppableSize()
+	if size, isMeasured := s.space.measureWorkspace(sample.freeBytes-logTarget-logMargin, s.engine.GetStats(), s.engine.GetLargestShardSize); isMeasured {
+		sample.workspace, sample.droppableBytes = size, s.log.GetDroppableSize()
 	}
 	logMargin += sample.workspace
 	s.log.SetFreeSpaceMargin(logMargin, sample.freeBytes < logTarget+logMargin)
