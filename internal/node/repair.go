@@ -53,6 +53,8 @@ type repair struct {
 	minIndex  uint64
 
 	installer *engine.Installer
+	// mergedKey is the last key that a merge of pages has decided. It may have no record.
+	mergedKey []byte
 	// state has the lowest index among the sources that were read.
 	state         *nodev1.AppliedState
 	receivedBytes int64
@@ -185,7 +187,16 @@ func (r *repair) probeBlockage(ctx context.Context) error {
 		}
 		failures = append(failures, fmt.Errorf("node %d: %w", source.NodeId, err))
 	}
+	if merged := snapshot.MergePages(r.fetchPages(ctx, r.blockage.lastKey), r.blockage.lastKey); merged.IsLast || len(merged.Entries) > 0 {
+		r.blockage = nil
+		return nil
+	}
 	return errors.Join(failures...)
+}
+
+// getPosition returns the key up to which the installer is complete, or nil.
+func (r *repair) getPosition() []byte {
+	return bytes.Clone(slices.MaxFunc([][]byte{r.installer.GetLastKey(), r.mergedKey}, bytes.Compare))
 }
 
 func (r *repair) listConnectedSources() []*nodev1.Member {
@@ -200,7 +211,7 @@ func (r *repair) readSources(ctx context.Context) error {
 	rand.Shuffle(len(r.sources), func(i, j int) { r.sources[i], r.sources[j] = r.sources[j], r.sources[i] })
 	for allowsDamage := false; ; allowsDamage = true {
 		failures := []error{fmt.Errorf("no replica of shard %d has sent all records", r.shard)}
-		startKey, hasIntactSource := bytes.Clone(r.installer.GetLastKey()), false
+		startKey, hasIntactSource := r.getPosition(), false
 		for _, source := range r.listConnectedSources() {
 			err := r.readSource(ctx, source, allowsDamage)
 			if err == nil {
@@ -210,8 +221,12 @@ func (r *repair) readSources(ctx context.Context) error {
 			code := status.Code(err)
 			hasIntactSource = hasIntactSource || code != codes.DataLoss && code != codes.FailedPrecondition
 		}
-		if allowsDamage && bytes.Equal(startKey, r.installer.GetLastKey()) {
-			r.blockage = &repairBlockage{startKey}
+		if allowsDamage && bytes.Equal(startKey, r.getPosition()) {
+			if isComplete, err := r.addMergedPage(ctx); isComplete || err != nil {
+				return err
+			} else if bytes.Equal(startKey, r.getPosition()) {
+				r.blockage = &repairBlockage{startKey}
+			}
 		}
 		if r.blockage != nil || !allowsDamage && hasIntactSource {
 			return errors.Join(failures...)
@@ -227,14 +242,14 @@ func (s *store) isConnected(nodeID uint32) bool {
 }
 
 func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDamage bool) error {
-	position := &nodev1.Repair{LastKey: bytes.Clone(r.installer.GetLastKey()), AllowsDamage: allowsDamage}
+	position := &nodev1.Repair{LastKey: r.getPosition(), AllowsDamage: allowsDamage}
 	return r.streamRecords(ctx, source, position, r.acceptState, r.installer.Add)
 }
 
-// streamRecords passes a source's state to visitState, and its records after position to add.
-func (r *repair) streamRecords(
+// callSource passes call a connection to source, and the request for its records after position.
+func (r *repair) callSource(
 	ctx context.Context, source *nodev1.Member, position *nodev1.Repair,
-	visitState func(context.Context, *nodev1.AppliedState) error, add func(key, record []byte) error,
+	call func(context.Context, context.CancelCauseFunc, nodev1.NodeClient, *nodev1.ReplicaRequest) error,
 ) error {
 	s := r.store
 	connection, err := s.dialNode(source.NodeId)
@@ -253,23 +268,34 @@ func (r *repair) streamRecords(
 			return err
 		}
 	}
-	chunks, err := client.ReadReplica(ctx, &nodev1.ReplicaRequest{
+	return call(ctx, abort, client, &nodev1.ReplicaRequest{
 		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: replicaID, Index: r.minIndex, Repair: position,
 	})
-	if err != nil {
-		return err
-	}
-	receive := snapshot.ObserveState(s.watchChunks(chunks.Recv, transferTimeout, abort), func(state *nodev1.AppliedState) error {
-		return visitState(ctx, state)
-	})
-	_, err = snapshot.Read(ctx, receive, s.snapshots.receiveRate, func(key, record []byte) error {
-		// A source of format version 2 starts at the first key.
-		if r.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, position.LastKey) <= 0 {
-			return nil
+}
+
+// streamRecords passes a source's state to visitState, and its records after position to add.
+func (r *repair) streamRecords(
+	ctx context.Context, source *nodev1.Member, position *nodev1.Repair,
+	visitState func(context.Context, *nodev1.AppliedState) error, add func(key, record []byte) error,
+) error {
+	s := r.store
+	return r.callSource(ctx, source, position, func(ctx context.Context, abort context.CancelCauseFunc, client nodev1.NodeClient, request *nodev1.ReplicaRequest) error {
+		chunks, err := client.ReadReplica(ctx, request)
+		if err != nil {
+			return err
 		}
-		return add(key, record)
+		receive := snapshot.ObserveState(s.watchChunks(chunks.Recv, transferTimeout, abort), func(state *nodev1.AppliedState) error {
+			return visitState(ctx, state)
+		})
+		_, err = snapshot.Read(ctx, receive, s.snapshots.receiveRate, func(key, record []byte) error {
+			// A source of format version 2 starts at the first key.
+			if r.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, position.LastKey) <= 0 {
+				return nil
+			}
+			return add(key, record)
+		})
+		return err
 	})
-	return err
 }
 
 // fetchReplicaID returns the ID of a node's replica of shard, or 0 if it has none.

@@ -155,6 +155,12 @@ func (v *service) ReadReplica(request *nodev1.ReplicaRequest, stream nodev1.Node
 	return err
 }
 
+func (v *service) ReadRepairPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
+	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.RepairPage, error) {
+		return s.readRepairPage(ctx, request)
+	})
+}
+
 func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node_ReadLogTailServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if request.Repair != nil {

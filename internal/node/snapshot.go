@@ -93,14 +93,8 @@ func limitSendTime(send snapshot.SendFunc, timeout time.Duration, abort context.
 	}
 }
 
-// writeSnapshot streams the local replica's state. It lowers the priority of the goroutine.
-func (s *store) writeSnapshot(ctx context.Context, shard uint32, captureState captureFunc, send snapshot.SendFunc) error {
-	if err := s.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.snapshots.sendSlots.Release(1)
-
-	// The view must be closed, so this waits for it even if ctx ends.
+// captureShard runs captureState on the worker. It takes no context, because the view must be closed.
+func (s *store) captureShard(shard uint32, captureState captureFunc) (capture, error) {
 	w, captured := s.getWorker(shard), make(chan capture, 1)
 	_, err := callWorker(s.ctx, w, func() (struct{}, error) {
 		hosted := w.shards[shard]
@@ -117,9 +111,22 @@ func (s *store) writeSnapshot(ctx context.Context, shard uint32, captureState ca
 		<-w.stopped
 	}
 	if len(captured) == 0 {
+		return capture{}, err
+	}
+	return <-captured, nil
+}
+
+// writeSnapshot streams the local replica's state. It lowers the priority of the goroutine.
+func (s *store) writeSnapshot(ctx context.Context, shard uint32, captureState captureFunc, send snapshot.SendFunc) error {
+	if err := s.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	source := <-captured
+	defer s.snapshots.sendSlots.Release(1)
+
+	source, err := s.captureShard(shard, captureState)
+	if err != nil {
+		return err
+	}
 	defer source.view.Close()
 	priority.LowerPermanently()
 	// The topology is read after the capture, so its version covers all that was captured.
@@ -139,7 +146,23 @@ func (s *store) checkSource(request *nodev1.ReplicaRequest, hosted *hostedReplic
 	return nil
 }
 
-// sendReplica streams a snapshot to a node that pulls it. A follower learns of a commit after its leader, so it may have to wait.
+// waitUntilApplied waits for request.Index, because a follower learns of a commit after its leader.
+func (s *store) waitUntilApplied(ctx context.Context, request *nodev1.ReplicaRequest) error {
+	for deadline := time.Now().Add(transport.ResponseTimeout); ; time.Sleep(consensus.TickInterval / 8) {
+		appliedIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
+		if err != nil {
+			return err
+		}
+		if appliedIndex >= request.Index {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: shard %d is at index %d, expected at least %d", consensus.ErrRefused, request.ShardId, appliedIndex, request.Index)
+		}
+	}
+}
+
+// sendReplica streams a snapshot to a node that pulls it.
 func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, request *nodev1.ReplicaRequest, send snapshot.SendFunc) error {
 	if err := s.checkIntact(request.ShardId); err != nil && !request.Repair.GetAllowsDamage() {
 		return err
@@ -157,19 +180,14 @@ func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, 
 		}
 		defer s.snapshots.repairSources.Delete(request.ShardId)
 	}
-	for deadline := time.Now().Add(transport.ResponseTimeout); ; time.Sleep(consensus.TickInterval / 8) {
-		appliedIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
-		if err != nil {
-			return err
-		}
-		if appliedIndex >= request.Index {
-			break
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: shard %d is at index %d, expected at least %d", consensus.ErrRefused, request.ShardId, appliedIndex, request.Index)
-		}
+	if err := s.waitUntilApplied(ctx, request); err != nil {
+		return err
 	}
-	return s.writeSnapshot(ctx, request.ShardId, func(w *worker, hosted *hostedReplica) (capture, error) {
+	return s.writeSnapshot(ctx, request.ShardId, s.captureRequestedKeys(request), limitSendTime(send, transferTimeout, abort))
+}
+
+func (s *store) captureRequestedKeys(request *nodev1.ReplicaRequest) captureFunc {
+	return func(w *worker, hosted *hostedReplica) (capture, error) {
 		if err := s.checkSource(request, hosted); err != nil {
 			return capture{}, err
 		}
@@ -177,7 +195,7 @@ func (s *store) sendReplica(ctx context.Context, abort context.CancelCauseFunc, 
 			return w.captureFromKey(hosted, append(lastKey, 0))
 		}
 		return w.captureReplica(hosted)
-	}, limitSendTime(send, transferTimeout, abort))
+	}
 }
 
 func (w *worker) SendSnapshot(r *consensus.Group, to *nodev1.Member) {

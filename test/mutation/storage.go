@@ -42,6 +42,26 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/logstore", "TestOpen_ClassifiesLastFrameWithSeveralDamagedSectors"}},
 	},
 	{
+		name:         "overlapping_damage_is_not_merged",
+		replacements: []replacement{{"internal/node/repair_pages.go", "snapshot.MergePages(pages, position)", "snapshot.MergePages(pages[:0], position)"}},
+		tests:        []testName{nameSimulationTest("TestBitFlips_InOverlappingBlocksOfAllReplicasAreRepaired")},
+	},
+	{
+		name:         "merge_passes_shared_gap",
+		replacements: []replacement{{"internal/snapshot/pages.go", "end := findSharedGap(pages, position)", "var end []byte"}},
+		tests:        []testName{{"internal/snapshot", "TestMergePages_NeverOmitsOrRevivesARecord"}},
+	},
+	{
+		name:         "merge_takes_outdated_record",
+		replacements: []replacement{{"internal/snapshot/pages.go", "found && !entry.MayBeOutdated ||", "found ||"}},
+		tests:        []testName{{"internal/snapshot", "TestMergePages_NeverOmitsOrRevivesARecord"}},
+	},
+	{
+		name:         "gap_omits_log_indexes",
+		replacements: []replacement{{"internal/storage/engine/repair_page.go", "indexRange{min(firstIndex, lastIndex), lastIndex}", "indexRange{max(firstIndex, lastIndex), lastIndex}"}},
+		tests:        []testName{{"internal/snapshot", "TestMergePages_NeverOmitsOrRevivesARecord"}},
+	},
+	{
 		name:         "outdated_copy_restores_file",
 		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
 		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},

@@ -120,12 +120,16 @@ func (e *Engine) verifyTable(name string) (uint64, error) {
 		return 0, err
 	}
 	defer reader.Close()
-	var logIndex uint64
+	return getLogIndex(reader), reader.ValidateBlockChecksums()
+}
+
+// getLogIndex returns a table's logIndexProperty, or 0.
+func getLogIndex(reader *sstable.Reader) (logIndex uint64) {
 	// Pebble prefixes a property with one byte that identifies its collector.
 	if property := reader.UserProperties[logIndexProperty]; property != "" {
 		logIndex, _ = binary.Uvarint([]byte(property[1:]))
 	}
-	return logIndex, reader.ValidateBlockChecksums()
+	return logIndex
 }
 
 // inspectShards seeks to the start of each stored slot, where a state key would be.

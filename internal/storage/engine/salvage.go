@@ -1,11 +1,8 @@
 package engine
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"os"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,52 +63,22 @@ func (e *Engine) copyReadableRecords(writer *tableWriter, span keyspace.Span, sh
 	if err != nil {
 		return nil, err
 	}
-	// The cursors are ordered newest first. Level 0 lists its tables oldest first, and they overlap.
-	slices.Reverse(levels[0])
-	var cursors []*salvageCursor
-	for _, tables := range append(slices.Collect(slices.Chunk(levels[0], 1)), levels[1:]...) {
-		cursor := &salvageCursor{engine: e, span: span, tables: tables, unreadKey: bytes.Clone(span.Start)}
-		defer cursor.closeTable()
-		if err := cursor.advanceKey(); err != nil {
-			return nil, err
-		}
-		cursors = append(cursors, cursor)
+	merger, err := e.newSalvageMerger(span, levels, span.Start)
+	if err != nil {
+		return nil, err
 	}
-	var key []byte
-	for newest := findLowestCursor(cursors); newest >= 0; newest = findLowestCursor(cursors) {
-		if e.ctx.Err() != nil {
-			return nil, context.Cause(e.ctx)
-		}
-		key = append(key[:0], cursors[newest].key...)
-		isHidden := slices.ContainsFunc(cursors[:newest], func(newer *salvageCursor) bool { return newer.mayHideKey(key) })
-		if _, isLive := getExpiry(key, cursors[newest].value, shardTime); isLive && !isHidden {
-			if err := writer.addEntry(key, cursors[newest].value); err != nil {
+	defer merger.closeTables()
+	for merger.key != nil {
+		if _, isLive := getExpiry(merger.key, merger.value, shardTime); isLive && !merger.isHidden {
+			if err := writer.addEntry(merger.key, merger.value); err != nil {
 				return nil, err
 			}
 		}
-		for _, cursor := range cursors[newest:] {
-			if bytes.Equal(cursor.key, key) {
-				if err := cursor.advanceKey(); err != nil {
-					return nil, err
-				}
-			}
+		if err := merger.advanceKey(); err != nil {
+			return nil, err
 		}
 	}
-	for _, cursor := range cursors {
-		unreadable = append(unreadable, cursor.unreadable...)
-	}
-	return unreadable, nil
-}
-
-// findLowestCursor returns the index of the first cursor with the lowest key, or -1 if all have ended.
-func findLowestCursor(cursors []*salvageCursor) int {
-	lowest := -1
-	for index, cursor := range cursors {
-		if cursor.key != nil && (lowest < 0 || bytes.Compare(cursor.key, cursors[lowest].key) < 0) {
-			lowest = index
-		}
-	}
-	return lowest
+	return merger.listUnreadableRanges(), nil
 }
 
 // keepDamagedTable durably stores the file and the filter of the shard's lost range at index.

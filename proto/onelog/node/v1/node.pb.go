@@ -3062,6 +3062,86 @@ func (x *Repair) GetAllowsDamage() bool {
 	return false
 }
 
+// RepairPage describes consecutive engine keys of a replica that may be damaged.
+type RepairPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *AppliedState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// In key order.
+	Entries []*RepairPage_Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Gaps    []*RepairPage_Gap   `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The page ends with the shard. Otherwise it ends with its last entry.
+	IsLast bool `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// XXH64 of the message without this field.
+	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairPage) Reset() {
+	*x = RepairPage{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairPage) ProtoMessage() {}
+
+func (x *RepairPage) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
+func (*RepairPage) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RepairPage) GetState() *AppliedState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *RepairPage) GetEntries() []*RepairPage_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *RepairPage) GetGaps() []*RepairPage_Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *RepairPage) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *RepairPage) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type EntryBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
@@ -3075,7 +3155,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3167,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3180,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3140,7 +3220,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3232,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3245,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3213,7 +3293,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3305,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3318,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3266,7 +3346,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3278,7 +3358,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3291,7 +3371,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -3311,6 +3391,138 @@ func (x *Checksum) GetChecksum() uint64 {
 func (x *Checksum) GetRecordCount() uint64 {
 	if x != nil {
 		return x.RecordCount
+	}
+	return 0
+}
+
+// Entry is the newest readable version of a key.
+type RepairPage_Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty if the key is deleted or expired.
+	Record []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// A damaged block may have a newer version.
+	MayBeOutdated bool `protobuf:"varint,3,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairPage_Entry) Reset() {
+	*x = RepairPage_Entry{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairPage_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairPage_Entry) ProtoMessage() {}
+
+func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
+func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35, 0}
+}
+
+func (x *RepairPage_Entry) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RepairPage_Entry) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RepairPage_Entry) GetMayBeOutdated() bool {
+	if x != nil {
+		return x.MayBeOutdated
+	}
+	return false
+}
+
+// Gap bounds the changes in damaged blocks, by key and by log index. All bounds are inclusive.
+type RepairPage_Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstKey      []byte                 `protobuf:"bytes,1,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey       []byte                 `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairPage_Gap) Reset() {
+	*x = RepairPage_Gap{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairPage_Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairPage_Gap) ProtoMessage() {}
+
+func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
+func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35, 1}
+}
+
+func (x *RepairPage_Gap) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *RepairPage_Gap) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *RepairPage_Gap) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *RepairPage_Gap) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
 	}
 	return 0
 }
@@ -3615,7 +3827,25 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x06repair\x18\x05 \x01(\v2\x16.onelog.node.v1.RepairR\x06repair\"H\n" +
 	"\x06Repair\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
-	"\rallows_damage\x18\x02 \x01(\bR\fallowsDamage\"c\n" +
+	"\rallows_damage\x18\x02 \x01(\bR\fallowsDamage\"\xbf\x03\n" +
+	"\n" +
+	"RepairPage\x122\n" +
+	"\x05state\x18\x01 \x01(\v2\x1c.onelog.node.v1.AppliedStateR\x05state\x12:\n" +
+	"\aentries\x18\x02 \x03(\v2 .onelog.node.v1.RepairPage.EntryR\aentries\x122\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x1e.onelog.node.v1.RepairPage.GapR\x04gaps\x12\x17\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLast\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x1aY\n" +
+	"\x05Entry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12&\n" +
+	"\x0fmay_be_outdated\x18\x03 \x01(\bR\rmayBeOutdated\x1a}\n" +
+	"\x03Gap\x12\x1b\n" +
+	"\tfirst_key\x18\x01 \x01(\fR\bfirstKey\x12\x19\n" +
+	"\blast_key\x18\x02 \x01(\fR\alastKey\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\"c\n" +
 	"\n" +
 	"EntryBatch\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -3634,7 +3864,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf6\v\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xc4\f\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -3651,7 +3881,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x15CheckRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12X\n" +
 	"\x13SetRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12U\n" +
 	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
-	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12K\n" +
+	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12L\n" +
+	"\x0eReadRepairPage\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.RepairPage\x12K\n" +
 	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12J\n" +
 	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12G\n" +
 	"\rStartChecksum\x12\x1c.onelog.node.v1.ShardRequest\x1a\x18.onelog.node.v1.Checksum\x12K\n" +
@@ -3671,7 +3902,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -3711,17 +3942,20 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*InstallProgress)(nil),             // 35: onelog.node.v1.InstallProgress
 	(*ReplicaRequest)(nil),              // 36: onelog.node.v1.ReplicaRequest
 	(*Repair)(nil),                      // 37: onelog.node.v1.Repair
-	(*EntryBatch)(nil),                  // 38: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 39: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 40: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 41: onelog.node.v1.Checksum
-	nil,                                 // 42: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 43: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 44: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage)(nil),                  // 38: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 39: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 40: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 41: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 42: onelog.node.v1.Checksum
+	nil,                                 // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 44: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 45: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage_Entry)(nil),            // 46: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 47: onelog.node.v1.RepairPage.Gap
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	42, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	43, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	4,  // 2: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	6,  // 3: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	9,  // 4: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
@@ -3738,69 +3972,74 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	1,  // 15: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	4,  // 16: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	20, // 17: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	43, // 18: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	44, // 18: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	22, // 19: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	4,  // 20: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
 	5,  // 21: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
 	7,  // 22: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 23: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	11, // 24: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	44, // 25: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	45, // 25: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
 	30, // 26: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	7,  // 27: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
 	30, // 28: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	10, // 29: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
 	30, // 30: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
 	37, // 31: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	34, // 32: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	13, // 33: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	5,  // 34: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	31, // 35: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	19, // 36: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	23, // 37: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	23, // 38: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	7,  // 39: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 40: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	24, // 41: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	25, // 42: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	26, // 43: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	27, // 44: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	28, // 45: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	29, // 46: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	32, // 47: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	32, // 48: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	39, // 49: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	36, // 50: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	36, // 51: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	33, // 52: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	33, // 53: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	40, // 54: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 55: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	21, // 56: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 57: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 58: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 59: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	7,  // 60: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	11, // 61: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 62: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 63: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 64: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 65: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 66: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 67: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 68: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	35, // 69: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	39, // 70: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	38, // 71: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	39, // 72: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	41, // 73: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	41, // 74: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 75: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	56, // [56:76] is the sub-list for method output_type
-	36, // [36:56] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	13, // 32: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	46, // 33: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	47, // 34: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	34, // 35: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	13, // 36: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	5,  // 37: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	31, // 38: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	19, // 39: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	23, // 40: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	23, // 41: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	7,  // 42: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 43: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	24, // 44: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	25, // 45: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	26, // 46: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	27, // 47: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	28, // 48: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	29, // 49: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	32, // 50: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	32, // 51: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	40, // 52: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	36, // 53: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	36, // 54: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	36, // 55: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	33, // 56: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	33, // 57: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	41, // 58: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 59: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	21, // 60: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 61: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 62: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 63: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	7,  // 64: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	11, // 65: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 66: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 67: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 68: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 69: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 70: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 71: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 72: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	35, // 73: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	40, // 74: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	38, // 75: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	39, // 76: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	40, // 77: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	42, // 78: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	42, // 79: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 80: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	60, // [60:81] is the sub-list for method output_type
+	39, // [39:60] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -3814,7 +4053,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

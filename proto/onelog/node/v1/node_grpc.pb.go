@@ -34,6 +34,7 @@ const (
 	Node_SetRecoveryTopology_FullMethodName   = "/onelog.node.v1.Node/SetRecoveryTopology"
 	Node_InstallSnapshot_FullMethodName       = "/onelog.node.v1.Node/InstallSnapshot"
 	Node_ReadReplica_FullMethodName           = "/onelog.node.v1.Node/ReadReplica"
+	Node_ReadRepairPage_FullMethodName        = "/onelog.node.v1.Node/ReadRepairPage"
 	Node_ReadLogTail_FullMethodName           = "/onelog.node.v1.Node/ReadLogTail"
 	Node_ReadShard_FullMethodName             = "/onelog.node.v1.Node/ReadShard"
 	Node_StartChecksum_FullMethodName         = "/onelog.node.v1.Node/StartChecksum"
@@ -83,6 +84,8 @@ type NodeClient interface {
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, InstallProgress], error)
 	// ReadReplica streams a snapshot of a replica, once that has applied the index.
 	ReadReplica(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
+	// ReadRepairPage returns what a replica can read after Repair.last_key, once it has applied the index.
+	ReadRepairPage(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (*RepairPage, error)
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
 	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
@@ -268,6 +271,16 @@ func (c *nodeClient) ReadReplica(ctx context.Context, in *ReplicaRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadReplicaClient = grpc.ServerStreamingClient[SnapshotChunk]
 
+func (c *nodeClient) ReadRepairPage(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (*RepairPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RepairPage)
+	err := c.cc.Invoke(ctx, Node_ReadRepairPage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeClient) ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[2], Node_ReadLogTail_FullMethodName, cOpts...)
@@ -378,6 +391,8 @@ type NodeServer interface {
 	InstallSnapshot(grpc.BidiStreamingServer[SnapshotChunk, InstallProgress]) error
 	// ReadReplica streams a snapshot of a replica, once that has applied the index.
 	ReadReplica(*ReplicaRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
+	// ReadRepairPage returns what a replica can read after Repair.last_key, once it has applied the index.
+	ReadRepairPage(context.Context, *ReplicaRequest) (*RepairPage, error)
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
 	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error
@@ -445,6 +460,9 @@ func (UnimplementedNodeServer) InstallSnapshot(grpc.BidiStreamingServer[Snapshot
 }
 func (UnimplementedNodeServer) ReadReplica(*ReplicaRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadReplica not implemented")
+}
+func (UnimplementedNodeServer) ReadRepairPage(context.Context, *ReplicaRequest) (*RepairPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadRepairPage not implemented")
 }
 func (UnimplementedNodeServer) ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error {
 	return status.Error(codes.Unimplemented, "method ReadLogTail not implemented")
@@ -734,6 +752,24 @@ func _Node_ReadReplica_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadReplicaServer = grpc.ServerStreamingServer[SnapshotChunk]
 
+func _Node_ReadRepairPage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReplicaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).ReadRepairPage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_ReadRepairPage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).ReadRepairPage(ctx, req.(*ReplicaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_ReadLogTail_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReplicaRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -868,6 +904,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRecoveryTopology",
 			Handler:    _Node_SetRecoveryTopology_Handler,
+		},
+		{
+			MethodName: "ReadRepairPage",
+			Handler:    _Node_ReadRepairPage_Handler,
 		},
 		{
 			MethodName: "StartChecksum",
