@@ -26,8 +26,8 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// releasedCommits has the released commit of each earlier format version, from 1, which is release 1.0.0.
-var releasedCommits = []string{"9f1453e", "cd3bed9", "1e4daa5"}
+// releasedCommits has the released commit of each format version, from 1, which is release 1.0.0.
+var releasedCommits = []string{"9f1453e", "cd3bed9", "1e4daa5", "651ab25"}
 
 // maxBenchInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
@@ -100,6 +100,15 @@ func hasDiskStalled(c *clustertest.Cluster) bool {
 	return stalledCount > len(c.GetNodes())/2
 }
 
+func getStoreID(t *testing.T, c *clustertest.Cluster, nodeID uint32) (storeID uint64) {
+	devtest.WaitUntil(t, "the node reports its store", func() bool {
+		status, _ := c.GetNodeStatus(t.Context(), nodeID)
+		storeID = status.GetNode().GetStoreId()
+		return storeID != 0
+	})
+	return storeID
+}
+
 func TestExternalUpgrade_RollsFromEachReleaseUnderLoad(t *testing.T) {
 	for index, commit := range releasedCommits {
 		version := uint32(index + 1)
@@ -154,6 +163,26 @@ func requireRollingUpgrade(t *testing.T, released string, releasedVersion uint32
 	}
 	selectBinary(current)
 	c.RequireSuccess("verify")
+	if releasedVersion == format.CurrentVersion {
+		// Without a new version, the released binary must recover every directory, also after all nodes were upgraded.
+		restartNode(5, current)
+		for _, binary := range []string{released, current} {
+			for _, node := range c.GetNodes() {
+				storeID := getStoreID(t, c, node.ID)
+				require.NoError(t, c.Kill(node.ID))
+				selectBinary(binary)
+				require.NoError(t, c.Restart(node.ID))
+				c.WaitHealthy()
+				require.Equal(t, storeID, getStoreID(t, c, node.ID), "the store was rebuilt")
+				load.WaitForProgress()
+			}
+			c.RequireSuccess("verify")
+		}
+		require.Zero(t, stopBench().refusedCount)
+		load.Stop()
+		requireContent(t, connectClient(t, c))
+		return
+	}
 	require.Contains(t, c.RequireSuccess("status"), fmt.Sprintf("%d (%d once these nodes run this release: 5)", releasedVersion, format.CurrentVersion))
 	require.NoError(t, c.Terminate(5))
 	oldDirectory := filepath.Join(t.TempDir(), "old")
