@@ -10,11 +10,4 @@
 
 **Tests.** `TestRepair_RepeatsNoTransferThatEndsAtABlockWhichAllReplicasLack`, `TestRepair_ReadsAnEntryThatItsSourceHasAppendedSinceItsStart` and `TestSalvage_KeepsEveryRecordOutsideTheDamagedBlocks`.
 
-## Open: damaged blocks whose key ranges overlap on all replicas
-
-Five replicas each had a flipped bit in another small table of level 0, whose one block spans the whole shard. Every record had four intact copies, but no source could scan past the start, so none was repaired.
-
-The obvious fix is the union of the keys that the sources can still list. It is unsound: a key that is in the damaged block of every replica is listed by none, and would become absent without a report.
-That is exactly the case of one block that is damaged everywhere, and Bloom filters cannot be intersected without the keys. A sound fix must prove that no write is in a damaged block on all sources.
-The log indexes of the flushes could prove it, but compaction outputs have none, and each older record that a salvage has dropped needs a proof of its own. That was not built, because its failure would
-turn a reported outage into a silent loss. No record is deleted meanwhile: each replica keeps what it can read, and its damaged file.
+Damaged blocks whose key ranges overlap on all replicas were fixed later: see [overlapping-damage.md](overlapping-damage.md).
