@@ -71,4 +71,4 @@ Recovery must act alike in both.
 that node 1 still has. So they must wait in A too, which is `torn_frames_block_majority.py`. The wait ends with node 1 or with `trust-disks`. If T shows no trace of the frame, waiting would mean that every reboot needs all voters, so that case counts as an old disk, of which a shard tolerates one.
 
 A second sync for a commit mark, before each acknowledgement, would double the commit latency and leave the same two histories, with damage to the mark as well. Redundancy can only raise the damage that B needs. It was two bits, and is now two overwritten sectors or more than 16 bits.
-Flips at the same position of two sectors cancel in the parity, and count as a possible loss too.
+Flips in several sectors count as a possible loss too if they cancel in the parity, or if the payload has a [uniform sector](torn-padded-values.md).

@@ -62,6 +62,16 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/snapshot", "TestMergePages_NeverOmitsOrRevivesARecord"}},
 	},
 	{
+		name:         "later_trailer_is_ignored",
+		replacements: []replacement{{"internal/storage/logstore/recovery.go", "r.frameNumber+1, end); found {", "r.frameNumber+1, end); found && false {"}},
+		tests:        []testName{{"internal/storage/logstore", "TestOpen_ReportsErasedFramesThatATrailerFollows"}},
+	},
+	{
+		name:         "torn_padding_is_a_certain_loss",
+		replacements: []replacement{{"internal/storage/logstore/parity.go", " && !f.hasUniformSector()", ""}},
+		tests:        []testName{{"internal/storage/logstore", "TestOpen_TakesATornPaddedValueForNoCertainLoss"}},
+	},
+	{
 		name:         "outdated_copy_restores_file",
 		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
 		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},

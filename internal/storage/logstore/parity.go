@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,13 +22,22 @@ import (
 const (
 	sectorSize  = 512
 	trailerSize = 16 + sectorSize
-	// A torn write leaves whole sectors stale, which differ from the parity in more than maxFlippedBitCount bits.
+	// A torn write leaves whole sectors stale, which differ from the parity in more than maxFlippedBitCount bits unless they are uniform.
 	maxFlippedBitCount = 16
 )
 
 // getTrailerTag returns the value by which a trailer is found without its frame's header.
 func getTrailerTag(salt, number uint64, offset int64) uint64 {
 	return salt ^ number ^ uint64(offset)<<32
+}
+
+// decodeLaterTag returns the number of the frame whose trailer ends at end, if that frame is later than frame number.
+// The tag has 32 bits for the number alone. The bounds on the rest make a match of other bytes improbable.
+func decodeLaterTag(data []byte, salt, number uint64, end int64) (laterNumber uint64, found bool) {
+	tag := binary.LittleEndian.Uint64(data[end-trailerSize:]) ^ salt
+	distance := uint64(uint32(tag - number))
+	offset := int64((tag ^ (number + distance)) >> 32)
+	return number + distance, distance > 0 && distance <= uint64(len(data)/disk.BlockSize) && offset%disk.BlockSize == 0 && offset < end
 }
 
 // appendFiller appends records without effect, if a frame of frameSize bytes has no room for a trailer. They
@@ -78,6 +88,8 @@ type damagedFrame struct {
 	// syndrome is the XOR of all sectors, and so of all errors.
 	syndrome [sectorSize]byte
 	hasTag   bool
+	// payloadSize is 0 without a valid header.
+	payloadSize int
 }
 
 // findDamagedFrame examines the offset at which frame number would start, and where no intact one does.
@@ -87,7 +99,8 @@ func findDamagedFrame(data []byte, salt, number uint64, offset int64) (f damaged
 		return binary.LittleEndian.Uint64(data[end-trailerSize:]) == getTrailerTag(salt, number, offset)
 	}
 	end := offset + disk.BlockSize
-	if header, found := decodeFrameHeader(data, salt, offset); found {
+	header, found := decodeFrameHeader(data, salt, offset)
+	if found {
 		end = offset + alignToBlock(frameHeaderSize+int64(header.payloadSize))
 	} else {
 		for end <= int64(len(data)) && !hasTagBefore(end) {
@@ -98,6 +111,7 @@ func findDamagedFrame(data []byte, salt, number uint64, offset int64) (f damaged
 		return f
 	}
 	f.padded, f.hasTag = data[offset:end], hasTagBefore(end)
+	f.payloadSize = int(header.payloadSize)
 	for start := 0; start < len(f.padded); start += sectorSize {
 		subtle.XORBytes(f.syndrome[:], f.syndrome[:], f.padded[start:start+sectorSize])
 	}
@@ -125,7 +139,22 @@ func (f *damagedFrame) hasFlippedBits() bool {
 	for _, value := range f.syndrome {
 		bitCount += bits.OnesCount8(value)
 	}
-	return f.hasTag && bitCount > 0 && bitCount <= maxFlippedBitCount
+	return f.hasTag && bitCount > 0 && bitCount <= maxFlippedBitCount && !f.hasUniformSector()
+}
+
+// hasUniformSector reports whether a sector of the payload has almost only one byte value. Such a sector may be
+// stale although the syndrome has few bits: the errors of equal sectors cancel, and sparse data is close to zeros.
+func (f *damagedFrame) hasUniformSector() bool {
+	for start := sectorSize; start < frameHeaderSize+f.payloadSize; start += sectorSize {
+		var counts [256]int
+		for _, value := range f.padded[start:][:sectorSize] {
+			counts[value]++
+		}
+		if slices.Max(counts[:]) >= sectorSize-maxFlippedBitCount {
+			return true
+		}
+	}
+	return false
 }
 
 // blockWrite is a block of an unsealed segment that repairTail must write.
@@ -148,6 +177,7 @@ func (r *recovery) readNextFrame(s *segment, data []byte) (frame []byte, number 
 		return frame, number
 	}
 	damaged := findDamagedFrame(data, s.salt, r.frameNumber+1, s.dataSize)
+	hasFlippedBits := damaged.hasFlippedBits()
 	start, isRestored := damaged.restoreSector()
 	if !isRestored {
 		return nil, 0
@@ -155,7 +185,7 @@ func (r *recovery) readNextFrame(s *segment, data []byte) (frame []byte, number 
 	if frame, number = decodeFrame(data, s.salt, s.dataSize); frame != nil {
 		offset := s.dataSize + int64(start&^(disk.BlockSize-1))
 		block := blockWrite{s, offset, bytes.Clone(data[offset:][:disk.BlockSize])}
-		r.restoredFrames = append(r.restoredFrames, restoredFrame{block, number, damaged.hasFlippedBits()})
+		r.restoredFrames = append(r.restoredFrames, restoredFrame{block, number, hasFlippedBits})
 	}
 	return frame, number
 }

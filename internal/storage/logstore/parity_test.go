@@ -1,12 +1,16 @@
 package logstore
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/wire"
 )
 
 // eraseTrailer makes the frame that ends at end one of an earlier release.
@@ -80,6 +84,52 @@ func TestOpen_ClassifiesLastFrameWithSeveralDamagedSectors(t *testing.T) {
 			h.open()
 			require.Equal(t, TailLossNone, h.store.GetTailLoss())
 		})
+	}
+}
+
+func TestOpen_ReportsErasedFramesThatATrailerFollows(t *testing.T) {
+	for _, erasedCount := range []int{1, 3} {
+		runWithHarness(t, func(_ *testing.T, h *harness) {
+			path, start := h.getTail()
+			for range erasedCount + 1 {
+				h.append(1, 0, 200)
+				h.commit()
+			}
+			h.crash(simdisk.PowerLoss)
+			h.overwrite(path, start, make([]byte, erasedCount*disk.BlockSize+sectorSize))
+			h.requireRejection(disk.ErrCorrupt)
+		})
+	}
+}
+
+func TestDecodeLaterTag_FindsFrameNumbersAbove32Bits(t *testing.T) {
+	const salt, number = 0x123456789abcdef, 3<<32 - 1
+	data := make([]byte, 8*disk.BlockSize)
+	for _, distance := range []int{-1, 0, 1, 5} {
+		expected := uint64(number + distance)
+		binary.LittleEndian.PutUint64(data[len(data)-trailerSize:], getTrailerTag(salt, expected, 6*disk.BlockSize))
+		actual, found := decodeLaterTag(data, salt, number, int64(len(data)))
+		require.Equal(t, distance > 0, found && actual == expected)
+	}
+}
+
+func TestOpen_TakesATornPaddedValueForNoCertainLoss(t *testing.T) {
+	for _, padding := range []byte{0, ' '} {
+		for _, stale := range []byte{0, ' '} {
+			runWithHarness(t, func(t *testing.T, h *harness) {
+				path, offset := h.getTail()
+				value := bytes.Repeat([]byte{padding}, 3*disk.BlockSize)
+				value[6000], value[6520] = '1', '2'
+				h.batch.Reset(1, 1, HardState{}, 0, 0)
+				h.batch.Append(1, HardState{}, []*raftpb.Entry{wire.NewEntry(1, 1, raftpb.EntryNormal, value)})
+				h.commit()
+				h.crash(simdisk.PowerLoss)
+				h.overwrite(path, offset+disk.BlockSize, bytes.Repeat([]byte{stale}, disk.BlockSize))
+				h.history = []modelState{{}}
+				h.open()
+				require.Equal(t, TailLossPossible, h.store.GetTailLoss())
+			})
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func (r *recovery) scanUnsealedSegments() error {
 
 // scanSegment applies the frames of s. The writer starts a frame only after it
 // has synced the previous one. A damaged frame is therefore torn only if no
-// later frame has a header.
+// later frame has a header or a trailer. A later start could restore a frame from either.
 func (r *recovery) scanSegment(s *segment, data []byte) (err error) {
 	var records []record
 	var lastFrame []byte
@@ -127,6 +127,11 @@ func (r *recovery) scanSegment(s *segment, data []byte) (err error) {
 	for offset := s.dataSize; offset < int64(len(data)); offset += disk.BlockSize {
 		if header, found := decodeFrameHeader(data, s.salt, offset); found && (offset != s.dataSize || header.number != r.frameNumber+1) {
 			return fmt.Errorf("frame %d is damaged, but frame %d follows at offset %d", r.frameNumber+1, header.number, offset)
+		}
+		if end := offset + disk.BlockSize; end <= int64(len(data)) {
+			if number, found := decodeLaterTag(data, s.salt, r.frameNumber+1, end); found {
+				return fmt.Errorf("frame %d is damaged, but frame %d ends at offset %d", r.frameNumber+1, number, end)
+			}
 		}
 	}
 	damaged := findDamagedFrame(data, s.salt, r.frameNumber+1, s.dataSize)
