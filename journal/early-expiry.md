@@ -36,16 +36,9 @@ a lease too long in 5 of 6 schedules. A start now takes its own wall clock if th
 **A second mistake.** A restarted node first took its own wall clock if that was earlier than its peers'. An independent check by a model restarted three nodes in turn with wall clocks 8 s behind,
 corrected them, and restarted two again. The majority went back by 8 s and then forward, and a lease of 20 s ended after 12.1 s. `TestTTL_IsNotShortenedAfterRestartsWithLateWallClocks` shows it.
 
-## What remains
+## What remained
 
-If every node with the earlier time is down at once, a restarted one takes the later time of the rest. That needs a majority down, and a minority whose wall clocks have been
-up to 10 s ahead for long enough to slew. The node sees the same as one whose own wall clock is behind, and preferring that was the second mistake. Storing the steady clock in the marker would cover restarts without a reboot, and was not built.
-In `test/repro/majority_restart_shortens_ttl.py`, a lease of 30 s ends after 22.0 s.
-
-A steady clock slews by 0.1% toward a wall clock that is up to 10 s ahead. A TTL includes the slew that is pending on its leader when it starts.
-A later step of a majority of the wall clocks by less than 10 s still takes up to 0.1% from it. A node cannot tell that step from a short suspension
-of its machine, after which the wall clock is the right one. Without the slew, suspensions and drift would add up until a start of all nodes ended TTLs early by their sum.
-In `test/repro/slew_shortens_ttl.py`, a lease of 50 s ends after 49.96 s.
+A restart of a majority and the slew could still shorten a TTL: see [restart-advances-clock.md](restart-advances-clock.md) and [slew-shortens-ttl.md](slew-shortens-ttl.md).
 
 ## Cost
 

@@ -21,7 +21,7 @@
 
 **What remains.** A start of all nodes with earlier clocks keeps a record whose TTL ended in the last 2 s before the stop, or while its shard had no leader, unless a
 linearizable read or a write had found it absent. No durable state can tell it from a record whose TTL ends during the stop. Records that an earlier
-release applied are covered by the first rule only. `test/repro/restart_revives_expired_record.py` shows the first case.
+release applied are covered by the first rule only. Stale reads [no longer report](stale-read-revival.md) an unlogged expiry.
 
 **Cost.** An idle shard logs one entry of 7 bytes per second from its earliest pending expiry until its latest, also if no record expires in between.
 

@@ -2,8 +2,12 @@ package clock
 
 import "slices"
 
-// slewDivisor is the monotonic time in which a steady clock slews by one unit.
-const slewDivisor = 1000
+const (
+	// slewDivisor is the monotonic time in which a steady clock slews by one unit.
+	slewDivisor = 10_000
+	// formerSlewDivisor is that of the releases up to format version 4, which may run on other voters.
+	formerSlewDivisor = 1000
+)
 
 // Reading bounds another node's clock, as offsets from this node's monotonic time.
 type Reading struct {
@@ -63,7 +67,12 @@ func (r *Readings) GetBounds(ownID uint32, voterIDs []uint32) Bounds {
 	return bounds
 }
 
-// GetTTLMargin returns TTLStart minus Expiry, plus what the slew takes from a TTL of ttlMs.
+// GetTTLMargin returns TTLStart minus Expiry, plus the most that a slew can take from a TTL of ttlMs.
+// A wall clock can step at any later time, so the margin does not depend on a pending slew. A nil Bounds has no margin.
 func (b *Bounds) GetTTLMargin(ttlMs uint64) uint64 {
-	return uint64(max(b.TTLStart-b.Expiry, 0)) + min(uint64(b.PendingSlew), ttlMs/slewDivisor)
+	if b == nil {
+		return 0
+	}
+	maxSlew := max((ttlMs+slewDivisor-1)/slewDivisor, min(uint64(b.PendingSlew), ttlMs/formerSlewDivisor))
+	return uint64(max(b.TTLStart-b.Expiry, 0)) + maxSlew
 }

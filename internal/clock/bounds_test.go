@@ -71,3 +71,16 @@ func TestCluster_StartsFromTheEarliestPeerThatAgreesAndNotFromItsWallClock(t *te
 	steady, _ := c.GetSteadyOffset()
 	require.Zero(t, steady)
 }
+
+func TestTTLMargin_CoversASlewThatBeginsLater(t *testing.T) {
+	for _, ttlMs := range []int64{2 * updateIntervalMs, slewDivisor, slewDivisor + updateIntervalMs, hourMs} {
+		c := startCluster()
+		// The next update is one that slews.
+		repeatUpdate(c, slewUpdateCount-2, 0)
+		bounds := c.GetReadings().GetBounds(1, voterIDs[:1])
+		repeatUpdate(c, int(ttlMs/updateIntervalMs), 8000)
+		slew, _ := c.GetOffset()
+		require.Positive(t, slew)
+		require.GreaterOrEqual(t, int64(bounds.GetTTLMargin(uint64(ttlMs))), bounds.TTLStart+slew)
+	}
+}

@@ -18,8 +18,10 @@ const (
 	// MinStepBackMs is the smallest step back of a steady clock. Peers could not tell a smaller one from delay.
 	MinStepBackMs = 1_000
 
+	// updateIntervalMs separates two calls of UpdateOffsets.
+	updateIntervalMs = 100
 	// slewUpdateCount is the number of updates per millisecond of slew.
-	slewUpdateCount = 10
+	slewUpdateCount = slewDivisor / updateIntervalMs
 	// outvotedUpdateCount is the number of updates for which a majority must
 	// disagree before a steady clock follows it. The nodes disagree for less during AcceptWallClock.
 	outvotedUpdateCount = 20
@@ -40,11 +42,18 @@ type Samples struct {
 	Readings []Reading
 }
 
+// SteadyStore keeps a steady clock across a restart of the process. Its methods must not block.
+type SteadyStore interface {
+	LoadSteadyOffset() (offset int64, isKnown bool)
+	SaveSteadyOffset(offset int64)
+}
+
 // Cluster estimates cluster time, the median of the nodes' steady clocks.
 //
 // A steady clock advances with monotonic time. It slews toward its node's wall
 // clock while the two agree, and ignores it otherwise. It starts from the peers'
 // steady clocks, else from the times that other nodes have reported, and only then from the wall clocks.
+// If the node's previous steady clock agrees with that time, it continues instead.
 // All values are offsets from the node's monotonic time, in milliseconds.
 type Cluster struct {
 	steadyOffset           atomic.Int64
@@ -55,6 +64,7 @@ type Cluster struct {
 	mutex                      sync.Mutex
 	updateCount, outvotedCount int
 	reportedOffsets            map[uint32]int64
+	store                      SteadyStore
 }
 
 // NewCluster returns a Cluster that has no time yet.
@@ -62,6 +72,20 @@ func NewCluster() *Cluster {
 	c := &Cluster{reportedOffsets: map[uint32]int64{}}
 	c.steadyOffset.Store(unknownOffset)
 	return c
+}
+
+// SetStore must precede the first update.
+func (c *Cluster) SetStore(store SteadyStore) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.store = store
+}
+
+func (c *Cluster) setSteadyOffset(offset int64) {
+	if c.store != nil {
+		c.store.SaveSteadyOffset(offset)
+	}
+	c.steadyOffset.Store(offset)
 }
 
 // GetOffset returns cluster time. It is unknown until the steady clock has
@@ -100,12 +124,12 @@ func (c *Cluster) AcceptWallClock(wallOffset int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if steady, isStarted := c.GetSteadyOffset(); !isStarted || wallOffset > steady || wallOffset <= steady-MinStepBackMs {
-		c.steadyOffset.Store(wallOffset)
+		c.setSteadyOffset(wallOffset)
 	}
 	c.outvotedCount = 0
 }
 
-// UpdateOffsets runs every 100 ms, which makes the slew 0.1%.
+// UpdateOffsets runs every updateIntervalMs.
 func (c *Cluster) UpdateOffsets(samples Samples) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -114,13 +138,7 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		if steady, isStarted = c.selectStart(samples); !isStarted {
 			return
 		}
-		// The previous process may have been in a slower majority, whose time a restart must not advance.
-		median := steady
-		for _, peer := range samples.PeerSteady {
-			if IsAgreement(peer, median) {
-				steady = min(steady, peer)
-			}
-		}
+		steady = c.continueSteadyClock(steady, samples)
 	}
 	if c.updateCount++; c.updateCount%slewUpdateCount == 0 && IsAgreement(steady, samples.Wall) {
 		steady += max(-1, min(samples.Wall-steady, 1))
@@ -131,7 +149,7 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 	} else if c.outvotedCount++; c.outvotedCount >= outvotedUpdateCount {
 		steady, c.outvotedCount = median, 0
 	}
-	c.steadyOffset.Store(steady)
+	c.setSteadyOffset(steady)
 	if !isDecided || c.outvotedCount > 0 {
 		c.readings.Store(nil)
 		return
@@ -158,6 +176,28 @@ func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {
 	default:
 		return selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
 	}
+}
+
+// continueSteadyClock returns the first value of the steady clock, given the time that the other clocks have decided.
+// A restart must not advance the clock, because running TTLs count on it: see Bounds.
+func (c *Cluster) continueSteadyClock(decided int64, samples Samples) int64 {
+	if c.store != nil {
+		if previous, isKnown := c.store.LoadSteadyOffset(); isKnown && IsAgreement(previous, decided) {
+			if len(samples.PeerSteady) == 0 {
+				// Peers that have rebooted will start from this clock, which may have been ahead of theirs.
+				return min(previous, decided)
+			}
+			return previous
+		}
+	}
+	// The previous process may have been in a slower majority.
+	steady := decided
+	for _, peer := range samples.PeerSteady {
+		if IsAgreement(peer, decided) {
+			steady = min(steady, peer)
+		}
+	}
+	return steady
 }
 
 // selectSteadyMedian lets the wall clock break a tie.

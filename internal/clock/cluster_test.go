@@ -94,3 +94,22 @@ func TestAcceptWallClock_IsUndoneUnlessAMajorityAccepts(t *testing.T) {
 	repeatUpdate(c, outvotedUpdateCount, hourMs, 0, 0, hourMs, hourMs)
 	requireOffset(t, c, hourMs)
 }
+
+type memoryStore struct{ offset int64 }
+
+func (m *memoryStore) LoadSteadyOffset() (int64, bool) { return m.offset, true }
+func (m *memoryStore) SaveSteadyOffset(offset int64)   { m.offset = offset }
+
+func TestCluster_ContinuesItsPreviousClockButLeadsNoStartOfAllNodesAhead(t *testing.T) {
+	for _, test := range []struct {
+		previous, expected int64
+		peerSteady         []int64
+	}{{8000, 8000, []int64{0}}, {-8000, -8000, []int64{0}}, {-hourMs, 0, []int64{0}}, {8000, 0, nil}, {-8000, -8000, nil}} {
+		c := NewCluster()
+		c.SetStore(&memoryStore{test.previous})
+		c.AllowWallClocks()
+		c.UpdateOffsets(Samples{PeerSteady: test.peerSteady, PeerWall: []int64{0, 0}, NodeCount: 5, IsComplete: true})
+		steady, _ := c.GetSteadyOffset()
+		require.Equal(t, test.expected, steady, "%+v", test)
+	}
+}

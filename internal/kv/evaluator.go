@@ -5,7 +5,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
@@ -49,10 +48,8 @@ type Evaluator struct {
 	measuredTime uint64
 	measuredAt   int64
 	// beforeOutage is the time of the last entry after which retention time stood still for minOutageMs, or zero.
-	beforeOutage shardtime.Time
-	// ttlStart is the time of the current request, which may be later than that of the open entry.
-	ttlStart        uint64
-	clockBounds     clock.Bounds
+	beforeOutage    shardtime.Time
+	requestTime     requestTime
 	lastObservation timeSample
 	observedRewind  ObservedRewind
 	lastVersion     uint64
@@ -126,7 +123,7 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 		return nil
 	}
 	e.OpenEntry(now)
-	e.ttlStart = e.getTTLStart(task, now)
+	e.requestTime.deadline, e.requestTime.now = e.time.Deadline, now
 	clearRewoundRecords(&e.time, task, scratch.records)
 	switch {
 	case task.hasIdempotencyKey():
@@ -144,7 +141,7 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 	if task.Request.Operations[0].Imported != nil {
 		return e.executeImport(task, scratch)
 	}
-	response := executeOperations(task.Request.Operations, e.time.Deadline, e.ttlStart, e.lastVersion, scratch)
+	response := executeOperations(task.Request.Operations, e.requestTime, e.lastVersion, scratch)
 	for _, change := range scratch.writes {
 		e.lastVersion = max(e.lastVersion, change.record.Version)
 		if change.record.Version == 0 || change.record.ExpiresAt != 0 {

@@ -62,10 +62,9 @@ func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 	return response
 }
 
-// executeOperations runs operations on scratch.records at shardTime, and counts TTLs
-// from ttlStart. It leaves the changes in scratch.writes, with versions from
-// lastVersion+1 on. Unless the outcome is applied, there are none.
-func executeOperations(operations []*onelogv1.Operation, shardTime, ttlStart, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
+// executeOperations runs operations on scratch.records at time. It leaves the changes in
+// scratch.writes, with versions from lastVersion+1 on. Unless the outcome is applied, there are none.
+func executeOperations(operations []*onelogv1.Operation, time requestTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
 	scratch.writes = scratch.writes[:0]
 	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
 	resultBytes := 0
@@ -76,12 +75,12 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, ttlStart, la
 				current, isUncommitted = earlier.record, true
 			}
 		}
-		if current.IsExpired(shardTime) {
+		if current.IsExpired(time.deadline) {
 			current = keyspace.Record{}
 		}
 
 		result := response.Results[index]
-		next, failure := executeOperation(operation, current, ttlStart, result)
+		next, failure := executeOperation(operation, current, time, result)
 		if resultBytes += len(result.Value); resultBytes > maxResultBytes {
 			failure = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE,
 				fmt.Sprintf("the values read are at least %d bytes, the limit is %d", resultBytes, maxResultBytes))
@@ -110,7 +109,7 @@ func executeOperations(operations []*onelogv1.Operation, shardTime, ttlStart, la
 // executeOperation returns the key's next record without its version, or the
 // response that ends the request.
 func executeOperation(
-	operation *onelogv1.Operation, current keyspace.Record, ttlStart uint64, result *onelogv1.Result,
+	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result,
 ) (keyspace.Record, *onelogv1.Response) {
 	if !checkCondition(operation, current) {
 		failure := newResponse(onelogv1.Outcome_OUTCOME_CONDITION_FAILED, 1)
@@ -124,7 +123,7 @@ func executeOperation(
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
 		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), current.ExpiresAt
 	case onelogv1.OperationType_OPERATION_TYPE_PUT:
-		return newPutRecord(operation, ttlStart), nil
+		return newPutRecord(operation, time), nil
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 		return executeIncrement(operation, current, result)
 	}
@@ -132,10 +131,10 @@ func executeOperation(
 }
 
 // newPutRecord returns the record of a put, without its version.
-func newPutRecord(operation *onelogv1.Operation, ttlStart uint64) keyspace.Record {
+func newPutRecord(operation *onelogv1.Operation, time requestTime) keyspace.Record {
 	next := keyspace.Record{Value: operation.Value, ExpiresAt: operation.ExpiresAtMs}
 	if operation.TtlMs != 0 {
-		next.ExpiresAt = ttlStart + operation.TtlMs
+		next.ExpiresAt = time.getExpiry(operation.TtlMs)
 	}
 	return next
 }

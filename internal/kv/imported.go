@@ -27,7 +27,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		e.setFence(fence)
 		return response
 	}
-	current, next := scratch.records[0], newPutRecord(operation, e.ttlStart)
+	current, next := scratch.records[0], newPutRecord(operation, e.requestTime)
 	kind, isResult := keyspace.KindData, len(imported.IdempotencyKey) > 0
 	if isResult {
 		kind, next.ExpiresAt = keyspace.KindIdempotency, e.convertRetention(next.ExpiresAt)

@@ -99,8 +99,8 @@ func TestReadRecords_NeedsTimeWhenExpiryIsAheadOfShardTime(t *testing.T) {
 	require.Equal(t, "value", string(response.Results[0].Value))
 	_, status := read(1100, onelogv1.Consistency_CONSISTENCY_LINEARIZABLE)
 	require.Equal(t, ReadNeedsTime, status)
-	response, _ = read(1100, onelogv1.Consistency_CONSISTENCY_STALE)
-	require.Zero(t, response.Results[0].Version)
+	_, status = read(1100, onelogv1.Consistency_CONSISTENCY_STALE)
+	require.Equal(t, ReadNeedsTime, status)
 
 	shard.evaluator.OpenEntry(1100)
 	shard.applyAll()

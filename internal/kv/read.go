@@ -36,27 +36,19 @@ const (
 	ReadNeedsStep
 )
 
-// ReadRecords answers a request of gets from the applied state. A stale read
-// expires records by now, and never needs time.
+// ReadRecords answers a request of gets from the applied state.
 func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1.Response, ReadStatus) {
 	if !s.resolveRecords(task, nil, &s.time, now, scratch) {
 		return nil, ReadNeedsFetch
 	}
 	clearRewoundRecords(&s.time, task, scratch.records)
-	readTime := task.getReadTime(s.time.Deadline, now)
+	readTime := s.time.Deadline
 	for _, record := range scratch.records {
 		if record.IsExpired(now) && !record.IsExpired(readTime) {
 			return nil, ReadNeedsTime
 		}
 	}
-	return executeOperations(task.Request.Operations, readTime, readTime, 0, scratch), ReadDone
-}
-
-func (t *Task) getReadTime(shardTime, now uint64) uint64 {
-	if t.GetConsistency() == onelogv1.Consistency_CONSISTENCY_STALE {
-		return max(shardTime, now)
-	}
-	return shardTime
+	return executeOperations(task.Request.Operations, requestTime{deadline: readTime}, 0, scratch), ReadDone
 }
 
 // GetScanBounds returns the engine keys [lower, upper) that a scan covers.
@@ -93,7 +85,6 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint
 	status, pageBytes := ReadDone, request.MaxKeySize
 	var decodeError error
 	var slab resultSlab
-	shardTime.SetDeadline(t.getReadTime(shardTime.Deadline, now), 0)
 	lastKey, err := view.WalkStep(shardTime, func(key, encoded []byte) bool {
 		var record keyspace.Record
 		if record, decodeError = keyspace.DecodeRecord(encoded); decodeError != nil {

@@ -44,16 +44,18 @@ func (e *Evaluator) getMeasuredTime() uint64 {
 	return e.measuredTime + uint64(e.host.GetServiceMilli()-e.measuredAt)
 }
 
-// SetClockBounds sets the bounds that belong to the time of the next requests.
-func (e *Evaluator) SetClockBounds(bounds *clock.Bounds) { e.clockBounds = *bounds }
+// SetClockBounds sets the bounds that belong to the time of the next request.
+func (e *Evaluator) SetClockBounds(bounds *clock.Bounds) { e.requestTime.bounds = bounds }
 
-// getTTLStart returns the time from which the TTLs of task count. The longest one needs the largest margin.
-func (e *Evaluator) getTTLStart(task *Task, now uint64) uint64 {
-	var longestTTL uint64
-	for _, operation := range task.Request.Operations {
-		longestTTL = max(longestTTL, operation.TtlMs)
-	}
-	return max(now+e.clockBounds.GetTTLMargin(longestTTL), e.time.Deadline)
+// requestTime is the time of one request.
+type requestTime struct {
+	// Records expire by deadline. TTLs count from now, which may be later than the time of the open entry.
+	deadline, now uint64
+	bounds        *clock.Bounds
+}
+
+func (t requestTime) getExpiry(ttlMs uint64) uint64 {
+	return max(t.now+t.bounds.GetTTLMargin(ttlMs), t.deadline) + ttlMs
 }
 
 // advanceTime sets the time of a new entry. now is cluster time, or 0 if that is

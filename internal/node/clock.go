@@ -4,14 +4,39 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // timeSourceCount is the number of nodes outside its shards that a starting node asks for the time.
 const timeSourceCount = 4
+
+// markerSteadyStore implements clock.SteadyStore. Its conversions can only make the clock earlier.
+type markerSteadyStore struct {
+	marker *marker.Marker
+	// The transport's monotonic time began between these monotonic times of the machine.
+	minOrigin, maxOrigin time.Duration
+}
+
+func (m markerSteadyStore) LoadSteadyOffset() (offset int64, isKnown bool) {
+	machineOffset, isKnown := m.marker.GetSteadyOffset()
+	return (machineOffset + m.minOrigin).Milliseconds(), isKnown
+}
+
+func (m markerSteadyStore) SaveSteadyOffset(offset int64) {
+	m.marker.SetSteadyOffset(time.Duration(offset)*time.Millisecond - m.maxOrigin)
+}
+
+func (s *store) attachSteadyStore() {
+	if getTime := s.config.GetMonotonicTime; getTime != nil {
+		before, elapsed, after := getTime(), time.Since(s.transport.GetStartTime()), getTime()
+		s.transport.GetClusterClock().SetStore(markerSteadyStore{marker: s.config.Marker, minOrigin: before - elapsed, maxOrigin: after - elapsed})
+	}
+}
 
 // requireTimeSources connects to nodes that share no shard with this one, so that
 // a copyset that restarts as a whole takes its time from the running cluster.

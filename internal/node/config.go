@@ -47,6 +47,8 @@ type Config struct {
 	// Marker must outlive the process but not the machine's boot. With nil, every
 	// start compares the disk with other voters.
 	Marker *marker.Marker
+	// GetMonotonicTime, if not nil, lets Marker keep the steady clock. Its origin must last as long as Marker.
+	GetMonotonicTime func() time.Duration
 	// GetLocation, if not nil, returns NodeDescriptor.location.
 	GetLocation func() string
 	// GetCoreBusyTime, if not nil, returns the process's CPU time per core that it may use.

@@ -209,6 +209,7 @@ func (s *store) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	s.attachSteadyStore()
 	return s.recoverReplicas()
 }
 

@@ -148,6 +148,8 @@ func (o *serverOptions) completeConfig() (err error) {
 	config.OpenFileLimit = getOpenFileLimit()
 	if config.Node.Marker, err = marker.Map(markerDirectory, config.Node.PeerListenAddress); err != nil {
 		config.Node.Logger.Warn("no marker in shared memory: after each start, replicas must compare their logs with other voters", "error", err)
+	} else {
+		config.Node.GetMonotonicTime = marker.GetMonotonicTime
 	}
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return nil

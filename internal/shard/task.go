@@ -325,6 +325,10 @@ func (s *Shard) runLocalRead(task *Task) {
 }
 
 func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
+	if status == kv.ReadNeedsTime && task.term == 0 && s.IsReadyLeader() {
+		// Only a logged expiry is final, so a stale read continues as a linearizable one.
+		task.term = s.GetTerm()
+	}
 	stillLeads := s.leader != nil && task.term == s.GetTerm()
 	switch {
 	case status == kv.ReadNeedsFetch:

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// decayTicks is the time in which an estimate falls by 1 ms. That is twice as fast as a steady clock slews.
+	// decayTicks is the time in which an estimate falls by 1 ms. That is twice as fast as a steady clock of any release slews.
 	decayTicks = 5
 	// maxLateTicks is the time for which a connection may deliver only samples that disagree with its estimate.
 	maxLateTicks = 2 * responseTicks
@@ -87,6 +87,9 @@ func (c *peerClock) getStartOffset(wall int64) (offset int64, isPrecise bool) {
 
 // GetClusterClock returns the estimate of cluster time, relative to GetElapsedMilli.
 func (t *Transport) GetClusterClock() *clock.Cluster { return t.clusterClock }
+
+// GetStartTime returns the origin of GetElapsedMilli.
+func (t *Transport) GetStartTime() time.Time { return t.startTime }
 
 // GetWallOffset returns the local wall clock minus GetElapsedMilli.
 func (t *Transport) GetWallOffset() int64 { return t.config.Clock.GetUnixMilli() - t.GetElapsedMilli() }

@@ -24,7 +24,22 @@ var timeMutations = []mutation{
 	{
 		name:         "restart_advances_steady_clock",
 		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, peer)", ""}},
-		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges")},
+		tests:        []testName{{"internal/clock", "TestCluster_StartsFromTheEarliestPeerThatAgreesAndNotFromItsWallClock"}},
+	},
+	{
+		name:         "marker_keeps_no_steady_clock",
+		replacements: []replacement{{"internal/clock/cluster.go", "c.store.SaveSteadyOffset(offset)", ""}},
+		tests:        []testName{nameSimulationTest("TestRollingRestart_SpreadsNoLateClock")},
+	},
+	{
+		name:         "ttl_ignores_later_slew",
+		replacements: []replacement{{"internal/clock/bounds.go", "(ttlMs+slewDivisor-1)/slewDivisor", "0"}},
+		tests:        []testName{{"internal/clock", "TestTTLMargin_CoversASlewThatBeginsLater"}},
+	},
+	{
+		name:         "stale_read_expires_by_clock",
+		replacements: []replacement{{"internal/kv/read.go", "readTime := s.time.Deadline", "readTime := s.time.Deadline\nif task.GetConsistency() == onelogv1.Consistency_CONSISTENCY_STALE { readTime = max(readTime, now) }"}},
+		tests:        []testName{nameSimulationTest("TestStepBack_RevivesNoRecordThatAStaleReadFoundExpired")},
 	},
 	{
 		name:         "delay_lowers_peer_clock",

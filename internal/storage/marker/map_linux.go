@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,4 +48,11 @@ func Map(directory, listenAddress string) (*Marker, error) {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 	}
 	return (*Marker)(unsafe.Pointer(&memory[0])), nil
+}
+
+// GetMonotonicTime returns the clock that package time measures durations with. Its origin lasts as long as a mapped marker.
+func GetMonotonicTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an invalid clock or address
+	return time.Duration(now.Nano())
 }

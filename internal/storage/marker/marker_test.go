@@ -58,3 +58,27 @@ func TestMap_SharesAMarkerOnlyAtOneAddress(t *testing.T) {
 		require.False(t, mapped.IsCurrent(6), address)
 	}
 }
+
+func TestSteadyOffset_IsKeptOnlyThroughBootsOfOneLogInThisRelease(t *testing.T) {
+	device, m := simdisk.New(1), new(Marker)
+	runBoot(t, device, m, m.StartNewLog)
+	_, isKnown := m.GetSteadyOffset()
+	require.False(t, isKnown)
+	m.SetSteadyOffset(7)
+	for range 2 {
+		runBoot(t, device, m, m.StartBoot)
+	}
+	offset, isKnown := m.Clone().GetSteadyOffset()
+	require.True(t, isKnown)
+	require.EqualValues(t, 7, offset)
+
+	other := m.Clone()
+	runBoot(t, simdisk.New(2), other, other.StartNewLog)
+	_, isKnown = other.GetSteadyOffset()
+	require.False(t, isKnown, "another log")
+
+	runBoot(t, device, m, func(log *logstore.Store) { m.setPosition(log.GetPosition()) })
+	runBoot(t, device, m, m.StartBoot)
+	_, isKnown = m.GetSteadyOffset()
+	require.False(t, isKnown, "an earlier release has run in between")
+}

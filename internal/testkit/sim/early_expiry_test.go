@@ -8,6 +8,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
+	"github.com/dorellpay/onelog/internal/transport"
 )
 
 // requireFullTTL puts a token, calls afterPut, and requires that the token expires, but not before its TTL.
@@ -46,6 +47,10 @@ func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
 	const offset = 8 * time.Second
 	for name, fault := range map[string]func(s *simulation){
 		"two right clocks fail": func(s *simulation) { s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...) },
+		"the third restarts too": func(s *simulation) {
+			s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
+			s.nodes[2].startProcess()
+		},
 		"the third restarts between them": func(s *simulation) {
 			s.crashNodes(simdisk.ProcessCrash, s.nodes[2:4]...)
 			s.nodes[2].startProcess()
@@ -83,5 +88,38 @@ func TestTTL_IsNotShortenedAfterRestartsWithLateWallClocks(t *testing.T) {
 			s.crashNodes(simdisk.ProcessCrash, s.nodes[1:3]...)
 			s.startNodes()
 		})
+	})
+}
+
+// No other node measures the clock of a shard's only replica.
+func TestTTL_IsNotShortenedWhenAllReplicasRestartAmongLaterClocks(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 1
+	runScenario(t, options, func(s *simulation, leader *simNode, others []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		setClocks(8*time.Second, others...)
+		s.acceptWallClocks()
+		time.Sleep(2 * transport.RequirementDuration)
+		s.requireFullTTL(func() {
+			leader.crashProcess(simdisk.ProcessCrash)
+			leader.startProcess()
+		})
+	})
+}
+
+func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		setClocks(-8*time.Second, s.nodes[4])
+		s.acceptWallClocks()
+		time.Sleep(time.Second)
+		for _, machine := range s.nodes {
+			machine.crashProcess(simdisk.ProcessCrash)
+			machine.startProcess()
+			s.waitUntilHealthy()
+		}
+		require.InDelta(s.t, time.Now().UnixMilli(), s.nodes[0].requireStatus().ClusterTimeMs, 500)
 	})
 }

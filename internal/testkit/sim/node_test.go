@@ -146,7 +146,8 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 		Node: node.Config{
 			FS: n.disk.Mount(), Network: cloneResolver{current.network, n.clonedHosts}, Clock: n, Logger: logger, Marker: n.marker,
 			GetCoreBusyTime: n.cores.getBusyTime, GetMachineBusyTime: n.getMachineBusyTime,
-			DataDirectory: dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
+			GetMonotonicTime: func() time.Duration { return time.Duration(time.Now().UnixNano()) },
+			DataDirectory:    dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, ChecksumRate: options.snapshotRate,

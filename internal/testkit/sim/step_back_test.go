@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 func TestStepBack_RevivesNoRecordOfAnIdleShard(t *testing.T) {
@@ -52,4 +54,34 @@ func TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall(t *testing.T) {
 		}
 		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
 	})
+}
+
+func TestStepBack_RevivesNoRecordThatAStaleReadFoundExpired(t *testing.T) {
+	for _, name := range []string{"get on the leader", "get on a follower", "scan on the leader", "scan on a follower"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, reader *simNode, followers []*simNode) {
+				s.stopWorkload()
+				time.Sleep(4 * time.Second)
+				// The second record expires too soon after the first for an entry of its own.
+				s.putToken(time.Second)
+				key := []byte("{" + string(s.getKey(testedShard, "token")) + "}")
+				put := newPut(key, "token")
+				put.Operations[0].TtlMs = 1400
+				s.applyRequest(put)
+				time.Sleep(1500 * time.Millisecond)
+				read := newGet(key, stale)
+				if strings.HasPrefix(name, "scan") {
+					read = &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: key, Consistency: stale}}
+				}
+				if strings.HasSuffix(name, "follower") {
+					reader = followers[0]
+				}
+				for _, result := range s.applyOnAny(read, reader).Results {
+					require.Zero(s.t, result.Version)
+				}
+				s.restartAll(-time.Hour)
+				require.Empty(s.t, s.readValue(key))
+			})
+		})
+	}
 }
