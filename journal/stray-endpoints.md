@@ -14,8 +14,8 @@ the payment was applied in both clusters. `set-replicas` changed the wrong clust
 Without a cluster ID, the Go client and the commands accept a cluster only if more than half of the endpoints have answered for it or are addresses of its nodes. They retry otherwise.
 Two majorities intersect, so the same endpoints cannot stand for two clusters. Exactly half is not enough: one endpoint of each cluster would otherwise select whichever runs.
 
-An endpoint with a configuration error, such as a malformed address, a refused certificate or another cluster name, is left out of the count. A first version counted those, and one typo
-beside one good endpoint then stopped the client.
+An endpoint with a malformed address or another cluster name is left out of the count. A first version counted those, and one typo
+beside one good endpoint then stopped the client. [A refused certificate](refusing-endpoints.md) counts as silence.
 
 ## What remains
 

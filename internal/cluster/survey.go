@@ -78,7 +78,7 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 	for index, endpoint := range endpoints {
 		if err := failures[index]; err == nil {
 			census.AnswerCount++
-		} else if _, isEmpty := errors.AsType[*discovery.EmptyNodeError](err); isEmpty || !retry.IsPermanent(err) {
+		} else {
 			census.AddSilentEndpoint(endpoint, err)
 		}
 	}

@@ -33,6 +33,9 @@ const (
 // ErrDifferentClusters reports endpoints of more than one cluster.
 var ErrDifferentClusters = errors.New("the endpoints belong to different clusters")
 
+// excludedClusterError reports a node that Finder.ClusterName or Finder.ClusterID excludes.
+type excludedClusterError struct{ error }
+
 // Finder fetches the routing of a cluster.
 type Finder struct {
 	Dial func(address string) (*grpc.ClientConn, error)
@@ -100,8 +103,8 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 			}
 			if isComplete = isComplete && answer != nil; answer != nil {
 				census.AnswerCount++
-			} else if err := *cmp.Or(failures[index].Load(), new(error)); !retry.IsPermanent(err) {
-				census.AddSilentEndpoint(endpoint, err)
+			} else {
+				census.AddSilentEndpoint(endpoint, *cmp.Or(failures[index].Load(), new(error)))
 			}
 		}
 		if err := ctx.Err(); err != nil {
@@ -239,9 +242,9 @@ func (f Finder) fetchNodeRouting(ctx context.Context, address string, knownVersi
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", address, rpc.ConvertError(err))
 	case f.ClusterID != 0 && routing.ClusterId != f.ClusterID:
-		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected ID %d", address, formatCluster(routing), f.ClusterID))
+		return nil, retry.MarkPermanent(excludedClusterError{fmt.Errorf("%s belongs to %s, expected ID %d", address, formatCluster(routing), f.ClusterID)})
 	case f.ClusterName != "" && routing.ClusterName != f.ClusterName:
-		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName))
+		return nil, retry.MarkPermanent(excludedClusterError{fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName)})
 	case knownVersion == 0 && len(routing.Shards) == 0:
 		return nil, fmt.Errorf("%s: routing has no shards", address)
 	}

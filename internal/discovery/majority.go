@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dorellpay/onelog/internal/retry"
+	"github.com/dorellpay/onelog/internal/rpc"
 )
 
 const (
@@ -21,7 +24,7 @@ const (
 // LookupFunc returns the IP addresses of a host, as net.Resolver.LookupHost does.
 type LookupFunc = func(ctx context.Context, host string) ([]string, error)
 
-// Census is what a caller's endpoints and one cluster say about each other. It omits endpoints with a configuration error.
+// Census is what a caller's endpoints and one cluster say about each other.
 type Census struct {
 	ClusterName string
 	ClusterID   uint64
@@ -32,6 +35,8 @@ type Census struct {
 	EmptyNodes map[string]*EmptyNodeError
 	// These are client addresses, as in onelogv1.Routing. LostAddresses includes the former addresses.
 	NodeAddresses, LostAddresses, ReusedAddresses []string
+	// lastRefusal is a configuration error of a silent endpoint, or nil.
+	lastRefusal error
 }
 
 // EmptyNodeError is the answer of a node without a store.
@@ -41,14 +46,20 @@ type EmptyNodeError struct {
 
 func (*EmptyNodeError) Error() string { return "the node has not joined a cluster" }
 
-// AddSilentEndpoint records an endpoint that has answered for no cluster. err may be nil.
+// AddSilentEndpoint records an endpoint that has answered for no cluster. err may be nil. It omits only an endpoint
+// that cannot stand for the caller's cluster at another time, whereas a certificate or a permission can change.
 func (c *Census) AddSilentEndpoint(endpoint string, err error) {
+	if _, isExcluded := errors.AsType[excludedClusterError](err); isExcluded || rpc.IsMalformedAddressError(err) {
+		return
+	}
 	c.SilentEndpoints = append(c.SilentEndpoints, endpoint)
 	if empty, isEmpty := errors.AsType[*EmptyNodeError](err); isEmpty {
 		if c.EmptyNodes == nil {
 			c.EmptyNodes = make(map[string]*EmptyNodeError)
 		}
 		c.EmptyNodes[endpoint] = empty
+	} else if retry.IsPermanent(err) {
+		c.lastRefusal = err
 	}
 }
 
@@ -90,8 +101,8 @@ func (c Census) countEndpoints(resolved map[string][]string) error {
 	if knownCount == len(unknown) && knownCount > 1 && !slices.ContainsFunc(unknown, func(endpoint string) bool { return !c.mayJoin(endpoint) }) {
 		return nil
 	}
-	return fmt.Errorf("cluster %q (ID %d) has only %d of %d endpoints: %v do not answer or are empty, and may belong to another cluster; correct the endpoints, or set the cluster ID",
-		c.ClusterName, c.ClusterID, knownCount, knownCount+len(unknown), unknown)
+	return errors.Join(fmt.Errorf("cluster %q (ID %d) has only %d of %d endpoints: %v do not answer or are empty, and may belong to another cluster; correct the endpoints, or set the cluster ID",
+		c.ClusterName, c.ClusterID, knownCount, knownCount+len(unknown), unknown), c.lastRefusal)
 }
 
 // resolveAddresses maps each address to its numeric forms, of which it has none after a failure.

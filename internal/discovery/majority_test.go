@@ -2,12 +2,16 @@ package discovery_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/retry"
@@ -26,6 +30,29 @@ func TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints(t *testing.T) {
 		finder.ClusterID = first.Topology.Load().ClusterId
 		_, err = finder.FindCluster(t.Context(), endpoints)
 		require.NoError(t, err)
+	})
+}
+
+func TestFindCluster_CountsEndpointsWithARefusedCertificateAgainstAStrayOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, first, _ := startTwoClusters(t)
+		dial, failure := finder.Dial, "x509: certificate has expired"
+		finder.Dial = func(address string) (*grpc.ClientConn, error) {
+			if address == "failing" {
+				return grpc.NewClient("passthrough:///failing", grpc.WithTransportCredentials(insecure.NewCredentials()),
+					grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, errors.New(failure) }))
+			}
+			return dial(address)
+		}
+		endpoints := []string{servertest.GetAddress(1), "failing"}
+		_, err := finder.FindCluster(t.Context(), endpoints)
+		require.ErrorContains(t, err, "has only 1 of 2 endpoints")
+		require.ErrorContains(t, err, failure)
+
+		failure = "missing port in address"
+		routing, err := finder.FindCluster(t.Context(), endpoints)
+		require.NoError(t, err)
+		require.Equal(t, first.Topology.Load().ClusterId, routing.ClusterId)
 	})
 }
 

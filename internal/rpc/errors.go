@@ -13,9 +13,17 @@ import (
 
 // configurationErrorTexts identify the connection failures that a wrong address or certificate
 // causes. gRPC reports every connection failure as Unavailable, and keeps only the text of its cause.
-var configurationErrorTexts = []string{
-	"missing port in address", "too many colons in address", "invalid port", "unknown port", " ']' in address", " '[' in address",
+var configurationErrorTexts = append([]string{
 	"x509: ", "remote error: tls: ", "does not look like a TLS handshake", "looked like an HTTP/1.1 header",
+}, malformedAddressTexts...)
+
+var malformedAddressTexts = []string{
+	"missing port in address", "too many colons in address", "invalid port", "unknown port", " ']' in address", " '[' in address",
+}
+
+// IsMalformedAddressError reports whether a call failed because no node can have its address.
+func IsMalformedAddressError(err error) bool {
+	return retry.IsPermanent(err) && slices.ContainsFunc(malformedAddressTexts, func(text string) bool { return strings.Contains(err.Error(), text) })
 }
 
 // IsConfigurationError reports whether a gRPC call failed because of its address, a certificate or a permission.

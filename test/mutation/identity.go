@@ -39,6 +39,11 @@ var identityMutations = []mutation{
 		tests:        []testName{nameProcessTest("TestCommands_IgnoreARemovedNodesEndpointUntilAnotherClusterRunsThere")},
 	},
 	{
+		name:         "refusing_endpoints_not_counted",
+		replacements: []replacement{{"internal/discovery/majority.go", "rpc.IsMalformedAddressError(err) {", "rpc.IsMalformedAddressError(err) || retry.IsPermanent(err) {"}},
+		tests:        []testName{{"internal/discovery", "TestFindCluster_CountsEndpointsWithARefusedCertificateAgainstAStrayOne"}},
+	},
+	{
 		name:         "minority_of_endpoints_selects_cluster",
 		replacements: []replacement{{"internal/discovery/majority.go", "knownCount > len(unknown)", "knownCount >= len(unknown)"}},
 		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
