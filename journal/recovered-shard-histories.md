@@ -25,11 +25,10 @@ finds two histories and refuses.
 | Undo the commit | Rejected: each installed shard would again lose the lost nodes' writes |
 | Add conditions to the inference | Rejected: an error in either direction loses writes |
 | Compare the highest version | Rejected: a delete does not raise it |
-| Keep every fenced store whose log passes the fork | Not built. A lost node often has such entries, and the operator has accepted their loss. It would need a new command before each rebuild |
+| Keep every fenced store whose log passes the fork | Not built at first. [A later fix](fenced-writes-erased.md) keeps those with a write after the fork |
 
-**What remains.** Once every shard has a leader, the controller erases the fenced stores, also while a command still copies from them (`test/repro/fenced_writes_erased_after_recover.py`).
-Two histories with writes cannot be merged.
+**What remains.** Two histories with writes cannot be merged.
 
-**Cost.** One store to a field per applied effect. The refusal is conservative: a fenced store's later entries may be only elections, and a store from before an earlier fork cannot be compared.
+**Cost.** One store to a field per applied effect. The refusal is conservative: a store from before an earlier fork cannot be compared.
 
 **Tests.** `TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite`, `TestRecover_ReplacesARecoveredShardByAMoreRecentBackupUnlessItHasAWrite` and `TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites` in the simulation, and `TestPlanFromSurvey_KeepsTheWritesOfEachHistory`.

@@ -24,7 +24,8 @@ Acknowledged writes that this copy does not hold are lost. Without --accept-data
 the command only shows what it would do. A recovered shard serves reads at once, and takes
 writes when it has enough voters for the replica count: replace the lost nodes, or run set-replicas.
 
-If a node named in --lost-nodes returns and reaches a survivor, its data is erased and rebuilt.
+If a node named in --lost-nodes returns and reaches a survivor, its data is erased and rebuilt,
+unless it may have writes that the cluster lacks. Repeat the command to restore those.
 Each surviving replica passes through a temporary file under TMPDIR.`,
 		Args: cobra.NoArgs,
 	}

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,53 +15,17 @@ import (
 
 var errVotersChanging = errors.New("its voters are changing")
 
-// historyPosition orders the copies of a shard by the writes that they hold.
-type historyPosition struct {
-	// A recovery raises membershipVersion by planner.RecoveryGap, and terms are comparable only between two recoveries.
-	membershipVersion, term, index uint64
-}
-
-func (p historyPosition) isSupersededBy(other historyPosition) bool {
-	return planner.IsSuperseded(p.membershipVersion, other.membershipVersion)
-}
-
-func (p historyPosition) compareTo(other historyPosition) int {
-	if p.isSupersededBy(other) || other.isSupersededBy(p) {
-		return cmp.Compare(p.membershipVersion, other.membershipVersion)
-	}
-	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
-}
-
-func getForkPosition(origin *nodev1.RecoveryOrigin) historyPosition {
-	return historyPosition{origin.GetMembershipVersion(), origin.GetHistoryTerm(), origin.GetHistoryIndex()}
-}
-
-// getHistoryPosition ranks a recovered replica without a write of its own as its source, so that a later state of that source replaces it.
-func getHistoryPosition(replica *nodev1.ReplicaStatus) historyPosition {
-	switch membership := replica.Membership; {
-	case membership == nil:
-		// The replica is not loaded. A recovery raises replica IDs as it raises versions.
-		return historyPosition{replica.ReplicaId, replica.LastTerm, replica.LastIndex}
-	case replica.IsUnmodifiedCopy:
-		return getForkPosition(membership.Origin)
-	default:
-		return historyPosition{membership.Version, replica.LastTerm, replica.LastIndex}
-	}
-}
-
-// checkSingleHistory returns an error if a replica of an earlier history has entries that kept lacks.
+// checkSingleHistory returns an error if a replica of an earlier history may have writes that kept lacks.
 func checkSingleHistory(kept candidate, replicas []candidate, omitsDamaged bool) error {
 	origin := kept.Status.Membership.GetOrigin()
-	fork := getForkPosition(origin)
 	var nodeIDs []uint32
 	for _, replica := range replicas {
 		// The recovery that began kept's history has already discarded the damaged replicas of running nodes.
-		if !replica.position.isSupersededBy(kept.position) || replica.Status.Damage != "" && (omitsDamaged || !replica.isFenced) {
+		if !replica.position.IsSupersededBy(kept.position) || replica.Status.Damage != "" && (omitsDamaged || !replica.isFenced) {
 			continue
 		}
-		// Only the last fork is recorded, and only a fenced store can have passed an earlier one.
-		isForkUnknown := origin == nil || replica.position.isSupersededBy(fork)
-		if isForkUnknown && replica.isFenced || !isForkUnknown && replica.position.compareTo(fork) > 0 {
+		// Only a fenced store can have passed an earlier fork than the last.
+		if replica.position.MayHaveWritesBeyond(origin) && (replica.isFenced || !replica.position.IsForkUnknown(origin)) {
 			nodeIDs = append(nodeIDs, replica.NodeID)
 		}
 	}
@@ -83,7 +46,7 @@ func (s *recoverySurvey) isOutdatedCopy(ctx context.Context, shardID uint32, bac
 	isOfOtherHistory := func(c candidate) bool { return planner.IsSuperseded(c.Status.ReplicaId, membership.NextReplicaId) }
 	current, _ := chooseCandidate(slices.DeleteFunc(slices.Clone(replicas), func(c candidate) bool { return isOfOtherHistory(c) || c.Status.Membership == nil }), false)
 	isMoreRecent := func(c candidate) bool {
-		return isOfOtherHistory(c) && c.position.compareTo(current.position) > 0 && (c.Status.Damage == "" || !omitsDamaged)
+		return isOfOtherHistory(c) && c.position.CompareTo(current.position) > 0 && (c.Status.Damage == "" || !omitsDamaged)
 	}
 	if current.Status.IsUnmodifiedCopy {
 		if slices.ContainsFunc(replicas, isMoreRecent) {

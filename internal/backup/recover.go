@@ -206,7 +206,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			if source.Status.Membership == nil {
 				recovery.BlockedShards = append(recovery.BlockedShards, BlockedShard{shardID, source.NodeID})
 				if isServing {
-					// The controller would erase the source once the other shards are recovered.
+					// The shard would take writes beside the source's once the other shards are recovered.
 					return nil, recovery.CheckBlockedShards()
 				}
 				continue
@@ -227,7 +227,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		// The time covers a shard whose memberships have all been lost. In microseconds it outruns the gaps of earlier recoveries.
 		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().UnixMicro())))
 		if shardID != keyspace.MetadataShard {
-			shard.membership.Origin = shard.source.newOrigin()
+			shard.membership.Origin = shard.source.position.NewOrigin()
 			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
 		}
 		recovery.Shards = append(recovery.Shards, shard)
@@ -395,7 +395,7 @@ func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, dire
 		}
 		return nil
 	}
-	// The controller erases the fenced stores once every shard has a leader, so the shards without one come last.
+	// The controller of an earlier release erases the fenced stores once every shard has a leader, so the shards without one come last.
 	doneCount := 0
 	reportProgress := func(int, int) {
 		if doneCount++; onProgress != nil {

@@ -17,7 +17,7 @@ import (
 // candidate is a copy of a shard from which it can be recovered.
 type candidate struct {
 	planner.Replica
-	position historyPosition
+	position planner.HistoryPosition
 	address  string
 	// isFenced is set for the replica of a store that an earlier recovery has excluded.
 	isFenced bool
@@ -29,16 +29,11 @@ type candidate struct {
 
 func newCandidate(descriptor *nodev1.NodeDescriptor, nodeStatus *nodev1.NodeStatus, replica *nodev1.ReplicaStatus) candidate {
 	return candidate{
-		Replica: planner.Replica{NodeID: descriptor.Id, Status: replica}, position: getHistoryPosition(replica),
+		Replica: planner.Replica{NodeID: descriptor.Id, Status: replica}, position: planner.GetHistoryPosition(replica),
 		address: descriptor.ClientAddress, isFenced: nodeStatus.IsFenced,
 		// The memtables lack the entries that are not applied yet, and the log has all that are not flushed.
 		sizeBytes: nodeStatus.LargestShardBytes + max(replica.MemtableBytes, replica.UnflushedBytes),
 	}
-}
-
-// newOrigin describes a copy of the candidate.
-func (c candidate) newOrigin() *nodev1.RecoveryOrigin {
-	return &nodev1.RecoveryOrigin{MembershipVersion: c.position.membershipVersion, HistoryTerm: c.position.term, HistoryIndex: c.position.index}
 }
 
 // chooseCandidate returns the candidate that Raft would elect: the one whose last entry has the highest term,
@@ -50,7 +45,7 @@ func chooseCandidate(candidates []candidate, omitsDamaged bool) (chosen candidat
 		return candidate{}, false
 	}
 	return slices.MaxFunc(current, func(a, b candidate) int {
-		return cmp.Or(a.position.compareTo(b.position),
+		return cmp.Or(a.position.CompareTo(b.position),
 			cmp.Compare(a.getPreference(), b.getPreference()), cmp.Compare(a.Status.Membership.GetVersion(), b.Status.Membership.GetVersion()))
 	}), true
 }
@@ -106,8 +101,9 @@ func (b *backupSource) readCandidate(ctx context.Context, shardID uint32) (candi
 	status := &nodev1.ReplicaStatus{
 		ShardId: shardID, LastIndex: state.Index, LastTerm: state.Term, Membership: membership,
 		IsUnmodifiedCopy: state.IsUnmodifiedCopy && !b.isOfEarlierCluster,
+		LastWriteTerm:    state.LastWriteTerm, LastWriteIndex: state.LastWriteIndex,
 	}
-	return candidate{Replica: planner.Replica{Status: status}, position: getHistoryPosition(status), isBackup: true}, nil
+	return candidate{Replica: planner.Replica{Status: status}, position: planner.GetHistoryPosition(status), isBackup: true}, nil
 }
 
 func (b *backupSource) verifyFile(ctx context.Context, shardID uint32) error {

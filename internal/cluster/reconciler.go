@@ -293,7 +293,7 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 	case planner.SetTopology:
 		_, err = node.SetTopology(ctx, action.Topology)
 	case planner.EraseStore:
-		_, err = node.EraseStore(ctx, &nodev1.EraseStoreRequest{StoreId: action.StoreID})
+		_, err = node.EraseStore(ctx, &nodev1.EraseStoreRequest{StoreId: action.StoreID, HasComparedWrites: true})
 	default:
 		panic(fmt.Sprintf("unknown action %q", action.Kind))
 	}

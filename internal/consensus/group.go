@@ -210,6 +210,9 @@ func (g *Group) GetHardState() logstore.HardState { return g.hardState }
 // GetAppliedIndex returns the index of the last applied entry.
 func (g *Group) GetAppliedIndex() uint64 { return g.appliedIndex }
 
+// GetAppliedTerm returns the term of the entry at the applied index.
+func (g *Group) GetAppliedTerm() uint64 { return g.appliedTerm }
+
 // GetAppliedBytes returns the running total of the log bytes that were applied.
 func (g *Group) GetAppliedBytes() uint64 { return g.appliedBytes }
 

@@ -152,6 +152,9 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 			return fmt.Errorf("%w: erase names store %016x, but the node has store %016x in state %s",
 				consensus.ErrRefused, request.StoreId, current.identity.StoreId, current.state)
 		}
+		if current.fenced != nil && !request.HasComparedWrites {
+			return fmt.Errorf("%w: the fenced store may have writes that the cluster lacks, and the controller's release does not compare them; upgrade its node", consensus.ErrRefused)
+		}
 		n.config.Logger.Info("erasing the damaged store")
 		current.fenced.close()
 		// Without its log the store cannot run again, and the marker gets room on a full disk.

@@ -11,10 +11,24 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-func (s *Shard) hasUnappliedEffects() bool {
-	return slices.ContainsFunc(s.GetUnappliedEntries(), func(entry *raftpb.Entry) bool {
-		return entry.GetType() == raftpb.EntryNormal && kv.HasEffects(entry.Data)
-	})
+type entryPosition struct{ term, index uint64 }
+
+// loadLastWrite returns the applied position for the state of an earlier release, which records no write.
+func loadLastWrite(applied *nodev1.AppliedState) entryPosition {
+	if applied.LastWriteIndex == 0 {
+		return entryPosition{applied.Term, applied.Index}
+	}
+	return entryPosition{applied.LastWriteTerm, applied.LastWriteIndex}
+}
+
+// findLastWrite returns an entry after which no entry of the log has an effect.
+func (s *Shard) findLastWrite() entryPosition {
+	for _, entry := range slices.Backward(s.GetUnappliedEntries()) {
+		if entry.GetType() == raftpb.EntryNormal && kv.HasEffects(entry.Data) {
+			return entryPosition{entry.GetTerm(), entry.GetIndex()}
+		}
+	}
+	return s.lastWrite
 }
 
 // ExportLogTail returns the state after the last entry of the log, and memtables
@@ -40,5 +54,7 @@ func (s *Shard) ExportLogTail() (*nodev1.AppliedState, []*memtable.Table, error)
 	}
 	exported := state.Export()
 	exported.Index, exported.Term, exported.Membership = s.GetLastIndex(), lastTerm, s.GetMembership()
+	lastWrite := s.findLastWrite()
+	exported.LastWriteTerm, exported.LastWriteIndex = lastWrite.term, lastWrite.index
 	return exported, state.GetMemtables(), nil
 }

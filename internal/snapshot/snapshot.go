@@ -87,7 +87,7 @@ func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engi
 	state = state.CloneVT()
 	state.RewindBound, state.TermStarts = nil, nil
 	state.FirstExpiryMs, state.LastExpiryMs = 0, 0
-	state.IsUnmodifiedCopy = false
+	state.IsUnmodifiedCopy, state.LastWriteTerm, state.LastWriteIndex = false, 0, 0
 	// A constant version keeps replicas equal while their topologies differ.
 	return writeChunks(ctx, 1, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
 }

@@ -11,7 +11,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "unused_copy_outranks_its_source",
-		replacements: []replacement{{"internal/backup/history.go", "case replica.IsUnmodifiedCopy:", "case false:"}},
+		replacements: []replacement{{"internal/cluster/planner/history.go", "replica.Membership != nil && replica.IsUnmodifiedCopy {", "false {"}},
 		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
 	},
 	{
@@ -28,6 +28,16 @@ var recoveryMutations = []mutation{
 		name:         "fenced_store_erased_before_its_copy",
 		replacements: []replacement{{"internal/backup/recover.go", "= shard; shard.isServing {", "= shard; false {"}},
 		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/after_a_second_interruption")},
+	},
+	{
+		name:         "fenced_store_with_unique_writes_erased",
+		replacements: []replacement{{"internal/cluster/planner/damage.go", "!node.omitsReplicas && !p.mayHaveUniqueWrites(node)", "true"}},
+		tests:        []testName{nameSimulationTest("TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite/after_the_recovery")},
+	},
+	{
+		name:         "applied_write_is_not_reported",
+		replacements: []replacement{{"internal/shard/shard.go", "s.state.GetEffectCount() != effectCount {", "s.state.GetEffectCount() < effectCount {"}},
+		tests:        []testName{nameSimulationTest("TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite/after_the_recovery")},
 	},
 	{
 		name:         "replaced_voters_keep_a_majority",

@@ -58,9 +58,19 @@ func (p *Planner) canEraseStore(node *nodeState) bool {
 		return false
 	}
 	for id := range p.shards {
-		if FindMember(p.shards[id].membership, node.descriptor.Id) != nil {
+		// A repeated recovery may have installed its copy of the store on too few voters.
+		if shard := &p.shards[id]; FindMember(shard.membership, node.descriptor.Id) != nil || node.status.IsFenced && !shard.report.HasConfirmedLeader() {
 			return false
 		}
 	}
-	return true
+	return !node.omitsReplicas && !p.mayHaveUniqueWrites(node)
+}
+
+func (p *Planner) mayHaveUniqueWrites(node *nodeState) bool {
+	return CheckFencedWrites(node.status, func(shardID uint32) *nodev1.Membership {
+		if int(shardID) >= len(p.shards) {
+			return nil
+		}
+		return p.shards[shardID].membership
+	}) != nil
 }

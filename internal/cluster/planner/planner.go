@@ -47,6 +47,8 @@ type nodeState struct {
 	descriptor *nodev1.NodeDescriptor
 	// status is the latest result, nil if that failed or was not from this node.
 	status *nodev1.NodeStatus
+	// omitsReplicas is true if status was requested without its replicas.
+	omitsReplicas bool
 	// isCurrent is true if the descriptor's store ID has not changed since
 	// status was requested.
 	isCurrent bool
@@ -179,6 +181,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	previous := node.status
 	node.status, node.isCurrent = poll.Status, poll.Node.StoreId == node.descriptor.StoreId
+	node.omitsReplicas = poll.OmitReplicas
 	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {
 		node.status = nil
 	}
@@ -208,7 +211,7 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	p.observeLoad(node)
 	hasChanged := (previous == nil) != (node.status == nil) || previous.GetState() != node.status.GetState() ||
 		previous.GetNode().GetStoreId() != node.status.GetNode().GetStoreId()
-	if hasChanged || node.damage != nil {
+	if hasChanged || node.damage != nil && !p.mayHaveUniqueWrites(node) {
 		p.nextFullRound = 0
 	}
 	return hasChanged || node.isServing() && !poll.OmitReplicas

@@ -214,6 +214,9 @@ func TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites(t *testing.T) {
 		require.NoError(s.t, s.recoverShards(admin, lost...))
 		s.monitor.allowRecovery()
 		s.startNodes()
+		s.requireStoresAreKept(lost...)
+		s.loseMajority(lost...)
+		s.startNodes()
 		s.requireLinearizableValue(key, "recovered side", s.nodes...)
 	})
 }

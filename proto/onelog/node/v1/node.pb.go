@@ -913,10 +913,13 @@ type RecoveryOrigin struct {
 	// The version of a membership under which that log's last write was made.
 	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// The end of the log under that membership. A later recovery may have added entries, but no write.
-	HistoryTerm   uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
-	HistoryIndex  uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryTerm  uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
+	HistoryIndex uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
+	// ReplicaStatus.last_write_term and last_write_index of that log, or 0.
+	LastWriteTerm  uint64 `protobuf:"varint,7,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
+	LastWriteIndex uint64 `protobuf:"varint,8,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryOrigin) Reset() {
@@ -970,6 +973,20 @@ func (x *RecoveryOrigin) GetHistoryIndex() uint64 {
 	return 0
 }
 
+func (x *RecoveryOrigin) GetLastWriteTerm() uint64 {
+	if x != nil {
+		return x.LastWriteTerm
+	}
+	return 0
+}
+
+func (x *RecoveryOrigin) GetLastWriteIndex() uint64 {
+	if x != nil {
+		return x.LastWriteIndex
+	}
+	return 0
+}
+
 // AppliedState is stored atomically with a shard's records.
 type AppliedState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1006,8 +1023,12 @@ type AppliedState struct {
 	// No effect has been applied since recover installed this copy of membership.origin.
 	// Releases that lack the field drop it, so no checksum of replicas covers it.
 	IsUnmodifiedCopy bool `protobuf:"varint,60,opt,name=is_unmodified_copy,json=isUnmodifiedCopy,proto3" json:"is_unmodified_copy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An applied entry after which no applied entry has an effect, or 0.
+	// Releases that lack the fields drop them, so no checksum of replicas covers them.
+	LastWriteTerm  uint64 `protobuf:"varint,61,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
+	LastWriteIndex uint64 `protobuf:"varint,62,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -1157,6 +1178,20 @@ func (x *AppliedState) GetIsUnmodifiedCopy() bool {
 		return x.IsUnmodifiedCopy
 	}
 	return false
+}
+
+func (x *AppliedState) GetLastWriteTerm() uint64 {
+	if x != nil {
+		return x.LastWriteTerm
+	}
+	return 0
+}
+
+func (x *AppliedState) GetLastWriteIndex() uint64 {
+	if x != nil {
+		return x.LastWriteIndex
+	}
+	return 0
 }
 
 // GraceBound covers the idempotency records whose grace period is at least grace_ms, and below
@@ -1552,8 +1587,11 @@ type ReplicaStatus struct {
 	LacksSpace bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	// AppliedState.is_unmodified_copy holds, and no unapplied entry has an effect.
 	IsUnmodifiedCopy bool `protobuf:"varint,60,opt,name=is_unmodified_copy,json=isUnmodifiedCopy,proto3" json:"is_unmodified_copy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An entry of the log after which no entry has an effect, or 0.
+	LastWriteTerm  uint64 `protobuf:"varint,61,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
+	LastWriteIndex uint64 `protobuf:"varint,62,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1766,6 +1804,20 @@ func (x *ReplicaStatus) GetIsUnmodifiedCopy() bool {
 		return x.IsUnmodifiedCopy
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetLastWriteTerm() uint64 {
+	if x != nil {
+		return x.LastWriteTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastWriteIndex() uint64 {
+	if x != nil {
+		return x.LastWriteIndex
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -2404,10 +2456,12 @@ func (x *EraseReplicaRequest) GetClusterId() uint64 {
 }
 
 type EraseStoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The caller has checked that the cluster has every write of the store. A fenced store requires it.
+	HasComparedWrites bool `protobuf:"varint,60,opt,name=has_compared_writes,json=hasComparedWrites,proto3" json:"has_compared_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EraseStoreRequest) Reset() {
@@ -2445,6 +2499,13 @@ func (x *EraseStoreRequest) GetStoreId() uint64 {
 		return x.StoreId
 	}
 	return 0
+}
+
+func (x *EraseStoreRequest) GetHasComparedWrites() bool {
+	if x != nil {
+		return x.HasComparedWrites
+	}
+	return false
 }
 
 type TrustDiskRequest struct {
@@ -3602,11 +3663,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x126\n" +
-	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\x99\x01\n" +
+	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\xeb\x01\n" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xdc\x05\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x12&\n" +
+	"\x0flast_write_term\x18\a \x01(\x04R\rlastWriteTerm\x12(\n" +
+	"\x10last_write_index\x18\b \x01(\x04R\x0elastWriteIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xae\x06\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -3629,7 +3692,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"termStarts\x12&\n" +
 	"\x0ffirst_expiry_ms\x18\x1e \x01(\x04R\rfirstExpiryMs\x12$\n" +
 	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\x12,\n" +
-	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\"Q\n" +
+	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
+	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -3653,7 +3718,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
 	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeId\"\xbe\a\n" +
+	" \x01(\rR\fprobedNodeId\"\x90\b\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3691,7 +3756,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
 	"lacksSpace\x12,\n" +
-	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\"\xe8\t\n" +
+	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
+	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xe8\t\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -3771,9 +3838,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"membership\x18\x02 \x01(\v2\x1a.onelog.node.v1.MembershipR\n" +
 	"membership\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\".\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"^\n" +
 	"\x11EraseStoreRequest\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\"J\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12.\n" +
+	"\x13has_compared_writes\x18< \x01(\bR\x11hasComparedWrites\"J\n" +
 	"\x10TrustDiskRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\"R\n" +

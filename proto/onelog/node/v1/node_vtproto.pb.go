@@ -276,6 +276,8 @@ func (m *RecoveryOrigin) CloneVT() *RecoveryOrigin {
 	r.MembershipVersion = m.MembershipVersion
 	r.HistoryTerm = m.HistoryTerm
 	r.HistoryIndex = m.HistoryIndex
+	r.LastWriteTerm = m.LastWriteTerm
+	r.LastWriteIndex = m.LastWriteIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -305,6 +307,8 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.FirstExpiryMs = m.FirstExpiryMs
 	r.LastExpiryMs = m.LastExpiryMs
 	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
+	r.LastWriteTerm = m.LastWriteTerm
+	r.LastWriteIndex = m.LastWriteIndex
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -483,6 +487,8 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Damage = m.Damage
 	r.LacksSpace = m.LacksSpace
 	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
+	r.LastWriteTerm = m.LastWriteTerm
+	r.LastWriteIndex = m.LastWriteIndex
 	if rhs := m.MatchIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -675,6 +681,7 @@ func (m *EraseStoreRequest) CloneVT() *EraseStoreRequest {
 	}
 	r := new(EraseStoreRequest)
 	r.StoreId = m.StoreId
+	r.HasComparedWrites = m.HasComparedWrites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1472,6 +1479,12 @@ func (this *RecoveryOrigin) EqualVT(that *RecoveryOrigin) bool {
 	if this.HistoryIndex != that.HistoryIndex {
 		return false
 	}
+	if this.LastWriteTerm != that.LastWriteTerm {
+		return false
+	}
+	if this.LastWriteIndex != that.LastWriteIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1579,6 +1592,12 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.IsUnmodifiedCopy != that.IsUnmodifiedCopy {
+		return false
+	}
+	if this.LastWriteTerm != that.LastWriteTerm {
+		return false
+	}
+	if this.LastWriteIndex != that.LastWriteIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1820,6 +1839,12 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.IsUnmodifiedCopy != that.IsUnmodifiedCopy {
+		return false
+	}
+	if this.LastWriteTerm != that.LastWriteTerm {
+		return false
+	}
+	if this.LastWriteIndex != that.LastWriteIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2128,6 +2153,9 @@ func (this *EraseStoreRequest) EqualVT(that *EraseStoreRequest) bool {
 		return false
 	}
 	if this.StoreId != that.StoreId {
+		return false
+	}
+	if this.HasComparedWrites != that.HasComparedWrites {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3343,6 +3371,16 @@ func (m *RecoveryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastWriteIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastWriteTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteTerm))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HistoryIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryIndex))
 		i--
@@ -3390,6 +3428,20 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastWriteIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.LastWriteTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsUnmodifiedCopy {
 		i--
@@ -3848,6 +3900,20 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastWriteIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.LastWriteTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.IsUnmodifiedCopy {
 		i--
@@ -4664,6 +4730,18 @@ func (m *EraseStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasComparedWrites {
+		i--
+		if m.HasComparedWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.StoreId != 0 {
 		i -= 8
@@ -5944,6 +6022,12 @@ func (m *RecoveryOrigin) SizeVT() (n int) {
 	if m.HistoryIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryIndex))
 	}
+	if m.LastWriteTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWriteTerm))
+	}
+	if m.LastWriteIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6017,6 +6101,12 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.IsUnmodifiedCopy {
 		n += 3
+	}
+	if m.LastWriteTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteTerm))
+	}
+	if m.LastWriteIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6219,6 +6309,12 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.IsUnmodifiedCopy {
 		n += 3
+	}
+	if m.LastWriteTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteTerm))
+	}
+	if m.LastWriteIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6463,6 +6559,9 @@ func (m *EraseStoreRequest) SizeVT() (n int) {
 	_ = l
 	if m.StoreId != 0 {
 		n += 9
+	}
+	if m.HasComparedWrites {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8690,6 +8789,44 @@ func (m *RecoveryOrigin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
+			}
+			m.LastWriteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
+			}
+			m.LastWriteIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9179,6 +9316,44 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnmodifiedCopy = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
+			}
+			m.LastWriteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
+			}
+			m.LastWriteIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10412,6 +10587,44 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnmodifiedCopy = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
+			}
+			m.LastWriteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
+			}
+			m.LastWriteIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12031,6 +12244,26 @@ func (m *EraseStoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasComparedWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasComparedWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16208,6 +16441,44 @@ func (m *RecoveryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
+			}
+			m.LastWriteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
+			}
+			m.LastWriteIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16694,6 +16965,44 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnmodifiedCopy = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
+			}
+			m.LastWriteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
+			}
+			m.LastWriteIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17943,6 +18252,44 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnmodifiedCopy = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
+			}
+			m.LastWriteTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
+			}
+			m.LastWriteIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19578,6 +19925,26 @@ func (m *EraseStoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasComparedWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasComparedWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

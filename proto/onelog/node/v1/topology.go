@@ -3,7 +3,16 @@ package nodev1
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
+
+// lostStoreProblem is part of the NodeStatus.Problem of a lost store in every release that obeys a fence.
+const lostStoreProblem = "was declared lost by a recovery"
+
+// IsStoppedByFence reports whether the node's store ran until a recovery excluded it, whether or not it can be read now.
+func (x *NodeStatus) IsStoppedByFence() bool {
+	return x.GetState() == NodeStatus_STATE_DAMAGED && strings.Contains(x.Problem, lostStoreProblem)
+}
 
 // FindValidReplicas returns a shard's entry in ValidReplicas, or nil.
 func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
@@ -25,7 +34,7 @@ func (x *Topology) CheckStoreIsCurrent(nodeID uint32, storeID uint64) error {
 	switch {
 	// A node ID that is not assigned yet was assigned by the lost metadata group.
 	case slices.Contains(x.LostStoreIds, storeID) || nodeID >= x.NextNodeId && index < 0:
-		return fmt.Errorf("store %016x of node %d was declared lost by a recovery", storeID, nodeID)
+		return fmt.Errorf("store %016x of node %d %s", storeID, nodeID, lostStoreProblem)
 	case index >= 0 && !x.Nodes[index].HasStore(storeID):
 		return fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", storeID, nodeID, x.Nodes[index].StoreId)
 	}

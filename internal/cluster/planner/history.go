@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// A recovery forks a shard's history, and a lost store can have acknowledged writes after the fork, both before the
+// recovery and until it learned of the fence. It may hold their last copy, so only an operator may erase it.
+
+// HistoryPosition orders the copies of a shard by the writes that they hold.
+type HistoryPosition struct {
+	// A recovery raises membershipVersion by RecoveryGap, and terms are comparable only between two recoveries.
+	membershipVersion, term, index uint64
+	// No entry after this one has an effect. lastWriteIndex is 0 if that entry is unknown.
+	lastWriteTerm, lastWriteIndex uint64
+}
+
+// IsSupersededBy reports whether other belongs to the history of a later recovery.
+func (p HistoryPosition) IsSupersededBy(other HistoryPosition) bool {
+	return IsSuperseded(p.membershipVersion, other.membershipVersion)
+}
+
+// CompareTo returns a positive number if p is more recent than other.
+func (p HistoryPosition) CompareTo(other HistoryPosition) int {
+	if p.IsSupersededBy(other) || other.IsSupersededBy(p) {
+		return cmp.Compare(p.membershipVersion, other.membershipVersion)
+	}
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
+}
+
+// NewOrigin describes a copy of the log that ends at p.
+func (p HistoryPosition) NewOrigin() *nodev1.RecoveryOrigin {
+	return &nodev1.RecoveryOrigin{
+		MembershipVersion: p.membershipVersion, HistoryTerm: p.term, HistoryIndex: p.index, LastWriteTerm: p.lastWriteTerm, LastWriteIndex: p.lastWriteIndex,
+	}
+}
+
+// IsForkUnknown reports whether origin, which may be nil, cannot be compared with p. Only the last fork is recorded.
+func (p HistoryPosition) IsForkUnknown(origin *nodev1.RecoveryOrigin) bool {
+	return origin == nil || p.IsSupersededBy(getForkPosition(origin))
+}
+
+// MayHaveWritesBeyond is false only if the log that origin describes has every committed write of the log that ends at p.
+func (p HistoryPosition) MayHaveWritesBeyond(origin *nodev1.RecoveryOrigin) bool {
+	fork := getForkPosition(origin)
+	if p.IsForkUnknown(origin) || fork.IsSupersededBy(p) {
+		return true
+	}
+	// A log with an entry of some term has all earlier entries of that term, and the entries before them.
+	precedesEntry := func(term, index uint64) bool {
+		return p.lastWriteIndex != 0 && p.lastWriteTerm == term && p.lastWriteIndex <= index
+	}
+	return p.CompareTo(fork) > 0 && !precedesEntry(fork.term, fork.index) && !precedesEntry(fork.lastWriteTerm, fork.lastWriteIndex)
+}
+
+func getForkPosition(origin *nodev1.RecoveryOrigin) HistoryPosition {
+	return HistoryPosition{origin.GetMembershipVersion(), origin.GetHistoryTerm(), origin.GetHistoryIndex(), origin.GetLastWriteTerm(), origin.GetLastWriteIndex()}
+}
+
+// getHistoryVersion returns a number from the history of a replica. A recovery raises replica IDs as it raises versions.
+func getHistoryVersion(replica *nodev1.ReplicaStatus) uint64 {
+	if replica.Membership == nil {
+		return replica.ReplicaId // The replica is not loaded.
+	}
+	return replica.Membership.Version
+}
+
+// GetHistoryPosition ranks a recovered replica without a write of its own as its source, so that a later state of that source replaces it.
+func GetHistoryPosition(replica *nodev1.ReplicaStatus) HistoryPosition {
+	if replica.Membership != nil && replica.IsUnmodifiedCopy {
+		return getForkPosition(replica.Membership.Origin)
+	}
+	return HistoryPosition{getHistoryVersion(replica), replica.LastTerm, replica.LastIndex, replica.LastWriteTerm, replica.LastWriteIndex}
+}
+
+// CheckFencedWrites returns an error if status, which lists its replicas, comes from a fenced
+// store that may have writes which the shards lack. getMembership may return nil.
+func CheckFencedWrites(status *nodev1.NodeStatus, getMembership func(shardID uint32) *nodev1.Membership) error {
+	const instruction = "To rebuild the node, move its data directory aside and start it empty"
+	if !status.GetIsFenced() {
+		if status.IsStoppedByFence() {
+			return fmt.Errorf("the store is kept, because it cannot be read and may have writes that the cluster lacks. %s", instruction)
+		}
+		return nil
+	}
+	var shardIDs []uint32
+	for _, replica := range status.Replicas {
+		membership, version := getMembership(replica.ShardId), getHistoryVersion(replica)
+		isForked := IsSuperseded(version, membership.GetVersion()) || IsSuperseded(membership.GetVersion(), version)
+		if replica.ShardId != keyspace.MetadataShard && replica.LastIndex > 0 && isForked && GetHistoryPosition(replica).MayHaveWritesBeyond(membership.GetOrigin()) {
+			shardIDs = append(shardIDs, replica.ShardId)
+		}
+	}
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf(`the store is kept, because it may have writes that %d shards lack, such as shard %d. To restore them, repeat "onelog recover". %s`,
+		len(shardIDs), shardIDs[0], instruction)
+}
