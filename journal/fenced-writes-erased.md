@@ -10,6 +10,9 @@ The same happened to writes from before the recovery that no survivor had.
 **Fix.** The controller compares each replica of a fenced store with the origin of its shard's membership, by the rule with which `recover` detects two histories. A store that may have another write stays, and `status` says so.
 A repeated `recover` restores the writes if the shard has taken none. Otherwise the operator moves the directory aside.
 
+The controller had a second way to erase them, which I found by reading. When a partition ends, it can poll a lost node before that node has asked for a topology. The node then looked like any other with
+removed replicas, and got the fence and the erasures at the same time. A node whose topology precedes a recovery now gets only the topology. A planner test shows the erasures; on real processes the fence won the race.
+
 **Safety.** Let S be the log that the recovery copied, and F a fenced log of the same history. S has every committed write of F in each of these cases, and any other keeps the store:
 
 - F ends no later than S, by term and then index. S then has every entry that was committed in a term up to its last, unless a more recent log exists, which is compared too.
@@ -22,10 +25,11 @@ A node refuses to erase a fenced store for a controller that has not compared it
 |---|---|
 | Keep every store whose log passes the fork | Rejected: lost nodes that were cut off or restarted have elected leaders, so most would wait for an operator without having a write |
 | Move the store aside and rebuild the node | Rejected: `recover` could not read it, the copy may not fit, and the shard would take writes before the operator has chosen a history |
+| Ignore a declined write, which changes no record | Rejected: its stored result was acknowledged. Without it, a delayed copy of the request could apply after the caller was told that it had not |
 | A command that discards a kept store | Not needed: an empty directory already replaces a store, and deletes nothing |
 
 **What remains.** Two histories with writes cannot be merged. A fenced node of release 651ab25 reports no last write, so any later entry keeps its store, and that release's controller still erases such a node.
 
 **Cost.** A lost node with a write that no survivor had, even an unacknowledged one, is not rebuilt until an operator acts. One comparison per applied entry, and two numbers per shard state.
 
-**Tests.** `TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite` in the simulation, and `TestCheckFencedWrites_PassesOnlyIfTheShardHasEveryWrite`.
+**Tests.** `TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite` in the simulation, `TestCheckFencedWrites_PassesOnlyIfTheShardHasEveryWrite` and `TestPlanner_SendsOnlyTheTopologyToANodeThatHasMissedARecovery`.

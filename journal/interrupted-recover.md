@@ -26,7 +26,6 @@ The fence's topology also excluded every store that had joined since.
 **What remains.** If the command dies between two nodes' writes of the fence, and the lost nodes serve while all nodes with the fence are down, they stop when one returns. The shards are then unavailable
 until `recover` is repeated. The new voters must be unfenced nodes, so the command refuses if none runs. A store that an earlier release has fenced stays unreadable.
 
-**Cost.** One more round of calls, which takes 1 s if the lost nodes hang. A fenced node replays its log once more. A shard from a fenced store raises its versions by the Unix time in microseconds, because a
-recovered membership that has been lost meanwhile may have used those after the usual gap.
+**Cost.** One more round of calls, which takes 1 s if the lost nodes hang. A fenced node replays its log once more.
 
 **Tests.** `TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption`, `TestRecover_FencesNothingUnlessEverySurvivorAgrees` and `TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory` in the simulation.

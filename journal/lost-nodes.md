@@ -16,6 +16,8 @@ Sending the routing version with each request would have needed every client to 
 recovered without L and takes a write, and every message from S to L is delayed beyond T. L receives the same messages in both runs, so it answers in B too, with the old value. A client that has heard nothing from S is in the same
 position, and cannot refuse either. Only a lease from a third party would separate the runs, and L would then stop whenever that party is unreachable. So exactly this remains: a lost majority serves clients without
 the recovered routing, from its start or partition until the first message from a node with the fence. Polling bounds that delay, and cannot make it zero.
+A write that L acknowledges meanwhile is not lost from its disks: [the fenced stores keep it](fenced-writes-erased.md), and a repeated `recover` restores it unless the recovered shard has
+taken a write too. Two such histories have no correct merge, because each may have spent the same balance.
 A second check showed the same for a client that starts while the survivors pause for 1 s. Discovery waits 200 ms for them. A longer wait would only move that bound, and delay every start while a node hangs.
 
 **Cost.** One status call per node and second, on a new connection. The addresses of removed lost nodes are polled for good, each about once per second by the whole cluster. A client that is given a cluster ID now waits

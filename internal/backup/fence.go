@@ -66,15 +66,17 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 	}); err != nil {
 		return err
 	}
+	// The lost nodes may hold an earlier recovery of which no survivor knows. The time makes this one supersede it.
+	version := raiseVersion(topology.Version)
 	if placements := r.listNewPlacements(); r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
-		topology.Version += planner.RecoveryGap
+		topology.Version = version
 		if err := cluster.SetPlacements(topology, placements); err != nil {
 			return err
 		}
 	} else if len(r.lostStoreIDs)+len(placements) > 0 {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID, Placements: placements})
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID, Placements: placements, MinTopologyVersion: version})
 		})
 		if err != nil {
 			return err

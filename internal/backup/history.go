@@ -44,7 +44,11 @@ func (s *recoverySurvey) isOutdatedCopy(ctx context.Context, shardID uint32, bac
 		return false, nil
 	}
 	isOfOtherHistory := func(c candidate) bool { return planner.IsSuperseded(c.Status.ReplicaId, membership.NextReplicaId) }
-	current, _ := chooseCandidate(slices.DeleteFunc(slices.Clone(replicas), func(c candidate) bool { return isOfOtherHistory(c) || c.Status.Membership == nil }), false)
+	current, found := chooseCandidate(slices.DeleteFunc(slices.Clone(replicas), func(c candidate) bool { return isOfOtherHistory(c) || c.Status.Membership == nil }), false)
+	if !found {
+		// Only a voter that has outlived many others can have such a low replica ID.
+		return false, nil
+	}
 	isMoreRecent := func(c candidate) bool {
 		return isOfOtherHistory(c) && c.position.CompareTo(current.position) > 0 && (c.Status.Damage == "" || !omitsDamaged)
 	}

@@ -37,6 +37,8 @@ func TestPlanFromSurvey_KeepsTheWritesOfEachHistory(t *testing.T) {
 	atFork, afterFork, modified := newHistoryReplica(5, 0, 2, 10, 5), newHistoryReplica(5, 0, 2, 11, 5), newHistoryReplica(1, 1, 3, 12, 1)
 	unapplied := newCopy(1, 1, 1, 2)
 	unapplied.LastIndex++
+	longLived := newHistoryReplica(1, 1, 3, 12, 1)
+	longLived.Membership.NextReplicaId += planner.RecoveryGap
 	for name, test := range map[string]struct {
 		replicas        replicas
 		discardsDamaged bool
@@ -47,6 +49,7 @@ func TestPlanFromSurvey_KeepsTheWritesOfEachHistory(t *testing.T) {
 		"no writes":                {replicas: replicas{1: newCopy(1, 1, 1), 5: atFork}},
 		"fenced writes":            {replicas: replicas{1: newCopy(1, 1, 1, 2), 2: newCopy(2, 1, 1, 2), 5: afterFork}, sourceNodeID: 5},
 		"recovered writes":         {replicas: replicas{1: modified, 5: atFork}},
+		"long-lived voter":         {replicas: replicas{1: longLived}},
 		"both":                     {replicas: replicas{1: modified, 5: afterFork}, expectedError: "two histories"},
 		"both, one voter behind":   {replicas: replicas{1: newCopy(1, 1, 1, 2, 3), 2: newHistoryReplica(2, 1, 9, 31, 1, 2, 3), 5: afterFork}, expectedError: "two histories"},
 		"both, without a majority": {replicas: replicas{1: newHistoryReplica(1, 1, 3, 12, 1, 2), 5: afterFork}, expectedError: "two histories"},

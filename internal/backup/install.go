@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,6 +21,15 @@ import (
 // those of lost writes, so that a condition on such a version cannot hold.
 const VersionGap = 1 << 40
 
+// SkipLostVersions returns a multiple of VersionGap that exceeds lastVersion by more than VersionGap.
+func SkipLostVersions(lastVersion uint64) uint64 { return (lastVersion/VersionGap + 2) * VersionGap }
+
+// computeRecoveredCounter also skips the versions that followed an earlier recovery from another copy of the shard. The
+// rounding removes the difference between the copies, and a shard assigns fewer than one version per microsecond.
+func computeRecoveredCounter(lastVersion uint64, now time.Time) uint64 {
+	return SkipLostVersions(lastVersion) + uint64(max(now.UnixMicro(), 0))
+}
+
 // installation creates the first replicas of a shard from a file.
 type installation struct {
 	connections *cluster.Connections
@@ -29,8 +39,8 @@ type installation struct {
 	// source is not read for the metadata group, which starts empty and takes
 	// its plan from the topology.
 	source Directory
-	// versionGap is added to the source's highest version.
-	versionGap uint64
+	// raiseCounter maps the source's highest record version to that of the new replicas.
+	raiseCounter func(lastVersion uint64) uint64
 	// conditions is indexed by node ID. Without one, a node replaces no replica.
 	conditions map[uint32]*nodev1.RecoveryCondition
 }
@@ -108,7 +118,7 @@ func (i installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc)
 		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
 			state.Membership, state.IsUnmodifiedCopy = i.membership, i.membership.Origin != nil
 			// Lost writes may have deleted keys, so the fence is no longer valid.
-			state.LastVersion, state.ImportFence = state.LastVersion+i.versionGap, nil
+			state.LastVersion, state.ImportFence = i.raiseCounter(state.LastVersion), nil
 		}, send)
 	})
 }

@@ -66,7 +66,6 @@ type ShardRecovery struct {
 
 	source     candidate
 	membership *nodev1.Membership
-	versionGap uint64
 	// isServing is set for an outdated copy that has a running majority.
 	isServing bool
 }
@@ -214,7 +213,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			if err := checkSingleHistory(source, sources.candidates[shardID], omitsDamaged); err != nil {
 				return nil, err
 			}
-			shard.setSource(source, backup)
+			shard.setSource(source)
 		}
 		for _, replica := range sources.candidates[shardID] {
 			if replica.Status.Damage != "" && replica.NodeID != shard.SourceNodeID {
@@ -224,8 +223,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		valid := survey.Topology.FindValidReplicas(shardID)
 		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId(),
 			shard.source.Status.GetMembership().GetVersion())
-		// The time covers a shard whose memberships have all been lost. In microseconds it outruns the gaps of earlier recoveries.
-		shard.membership = createMembership(survey.Topology, shard.NodeIDs, max(highestNumber+planner.RecoveryGap, uint64(time.Now().UnixMicro())))
+		shard.membership = createMembership(survey.Topology, shard.NodeIDs, raiseVersion(highestNumber))
 		if shardID != keyspace.MetadataShard {
 			shard.membership.Origin = shard.source.position.NewOrigin()
 			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
@@ -238,16 +236,21 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 	return recovery, nil
 }
 
-func (s *ShardRecovery) setSource(source candidate, backup *backupSource) {
+// raiseVersion returns the version that a recovery gives to a membership or topology. The time covers
+// the versions that only lost nodes know. In microseconds it outruns the gaps of earlier recoveries.
+func raiseVersion(highestKnown uint64) uint64 {
+	return max(highestKnown+planner.RecoveryGap, uint64(time.Now().UnixMicro()))
+}
+
+func (s *ShardRecovery) setSource(source candidate) {
 	s.source, s.SourceNodeID, s.Index = source, source.NodeID, source.Status.LastIndex
 	switch {
 	case source.isBackup:
-		s.Source, s.versionGap = SourceBackup, backup.manifest.computeVersionGap()
+		s.Source = SourceBackup
 	case source.isFenced:
-		// A recovered membership that is lost by now may have used the versions after the usual gap.
-		s.Source, s.versionGap = SourceFencedReplica, VersionGap+uint64(time.Now().UnixMicro())
+		s.Source = SourceFencedReplica
 	default:
-		s.Source, s.versionGap = SourceReplica, VersionGap
+		s.Source = SourceReplica
 	}
 }
 
@@ -437,5 +440,7 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 	for _, nodeID := range shard.NodeIDs {
 		conditions[nodeID] = r.newCondition(nodeID, shard)
 	}
-	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, shard.versionGap, conditions}.installMembers(ctx, shard.membership.Members)
+	now := time.Now()
+	raiseCounter := func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now) }
+	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, raiseCounter, conditions}.installMembers(ctx, shard.membership.Members)
 }

@@ -62,7 +62,8 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds }
 	install := func(ctx context.Context, shardID uint32) error {
 		membership := createMembership(topology, getNodeIDs(shardID), 1)
-		return installation{connections, topology, shardID, membership, directory, topology.Restore.VersionGap, nil}.installMembers(ctx, missing[shardID])
+		raiseCounter := func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.VersionGap }
+		return installation{connections, topology, shardID, membership, directory, raiseCounter, nil}.installMembers(ctx, missing[shardID])
 	}
 	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, installsPerNode, options.OnInstall, install); err == nil {
 		err = install(ctx, keyspace.MetadataShard)

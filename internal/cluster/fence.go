@@ -20,6 +20,7 @@ func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceSt
 	err := s.metadata.node.FenceStores(ctx, request.RecoveryId, request.StoreIds, func(ctx context.Context) (*nodev1.Topology, error) {
 		plan, err := s.editPlan(ctx, max(len(request.StoreIds), 1), inspectNothing, func(plan *adminv1.Plan) error {
 			AddLostStores(plan.Topology, request.StoreIds)
+			plan.Topology.Version = max(plan.Topology.Version, request.MinTopologyVersion)
 			if len(request.Placements) == 0 {
 				return nil
 			}

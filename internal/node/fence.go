@@ -21,6 +21,12 @@ import (
 // running store keeps asking them in turn. It also gives its topology to each lost store that
 // it finds, because that store may know none of the nodes that it can reach.
 
+// followsOtherRecovery reports whether own has the fence of a recovery that newer lacks. A later recovery has
+// then continued with stores that own excludes, and a store with own may have replicas of the other history.
+func followsOtherRecovery(own, newer *nodev1.Topology) bool {
+	return slices.ContainsFunc(own.LostStoreIds, func(storeID uint64) bool { return !slices.Contains(newer.LostStoreIds, storeID) })
+}
+
 // maxCycleGap is longer than a running worker waits, and shorter than a recovery waits for a silent node.
 const maxCycleGap = 2 * idleInterval
 

@@ -120,6 +120,11 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	case topology.Version <= previous.Version:
 		return nil
 	}
+	if followsOtherRecovery(previous, topology) && !topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
+		// The version stays, so that no node takes this copy for the newer topology.
+		topology = previous.CloneVT()
+		topology.LostStoreIds = append(topology.LostStoreIds, s.identity.StoreId)
+	}
 	if err := topology.CheckStoreIsCurrent(s.identity.NodeId, s.identity.StoreId); err != nil {
 		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
 			return n.storeFence(topology)

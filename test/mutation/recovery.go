@@ -25,9 +25,13 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/without_a_write_quorum")},
 	},
 	{
-		name:         "fenced_store_erased_before_its_copy",
-		replacements: []replacement{{"internal/backup/recover.go", "= shard; shard.isServing {", "= shard; false {"}},
-		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/after_a_second_interruption")},
+		// The order of the shards matters only to a controller that does not compare the logs, as in an earlier release.
+		name: "fenced_store_erased_before_its_copy",
+		replacements: []replacement{
+			{"internal/backup/recover.go", "= shard; shard.isServing {", "= shard; false {"},
+			{"internal/cluster/planner/damage.go", "!node.omitsReplicas && !p.mayHaveUniqueWrites(node)", "true"},
+		},
+		tests: []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/after_a_second_interruption")},
 	},
 	{
 		name:         "fenced_store_with_unique_writes_erased",
@@ -37,7 +41,27 @@ var recoveryMutations = []mutation{
 	{
 		name:         "applied_write_is_not_reported",
 		replacements: []replacement{{"internal/shard/shard.go", "s.state.GetEffectCount() != effectCount {", "s.state.GetEffectCount() < effectCount {"}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite/after_the_recovery")},
+		tests:        []testName{{"internal/shard", "TestGetStatus_ReportsTheLastWriteBeforeAndAfterItIsApplied"}},
+	},
+	{
+		name:         "earlier_recovery_wins",
+		replacements: []replacement{{"internal/backup/fence.go", "raiseVersion(topology.Version)", "topology.Version + planner.RecoveryGap"}},
+		tests:        []testName{nameSimulationTest("TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes")},
+	},
+	{
+		name:         "second_recovery_reuses_versions",
+		replacements: []replacement{{"internal/backup/install.go", " + uint64(max(now.UnixMicro(), 0))", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_ReusesNoVersionOfAnEarlierRecoveryOnTheLostNodes")},
+	},
+	{
+		name:         "replica_of_running_lost_store_erased",
+		replacements: []replacement{{"internal/cluster/planner/planner.go", " && !n.hasMissedRecovery", ""}},
+		tests:        []testName{namePlannerTest("TestPlanner_SendsOnlyTheTopologyToANodeThatHasMissedARecovery")},
+	},
+	{
+		name:         "store_of_superseded_recovery_runs",
+		replacements: []replacement{{"internal/node/join.go", "if followsOtherRecovery(previous, topology) &&", "if false &&"}},
+		tests:        []testName{nameSimulationTest("TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery")},
 	},
 	{
 		name:         "replaced_voters_keep_a_majority",

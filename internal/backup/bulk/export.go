@@ -101,7 +101,7 @@ func (e *Exporter) exportShard(ctx context.Context, admin *cluster.Client, shard
 func (e *Exporter) writeVersionCounter(lastVersion uint64) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	counter := (lastVersion/backup.VersionGap + 2) * backup.VersionGap
+	counter := backup.SkipLostVersions(lastVersion)
 	if counter <= e.versionCounter {
 		return nil
 	}

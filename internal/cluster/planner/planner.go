@@ -52,6 +52,9 @@ type nodeState struct {
 	// isCurrent is true if the descriptor's store ID has not changed since
 	// status was requested.
 	isCurrent bool
+	// hasMissedRecovery is true if status precedes a recovery's topology, which may fence the store. Its replicas may
+	// belong to another history, so none is erased or replaced, and their memberships do not count.
+	hasMissedRecovery bool
 	// hasForeignStatus is true if the latest result came from a node of another cluster.
 	hasForeignStatus bool
 	// reachableSince is when status last ceased to be nil.
@@ -76,7 +79,9 @@ type nodeState struct {
 	actionCount int
 }
 
-func (n *nodeState) isServing() bool { return n != nil && IsServing(n.descriptor, n.status) }
+func (n *nodeState) isServing() bool {
+	return n != nil && IsServing(n.descriptor, n.status) && !n.hasMissedRecovery
+}
 
 // isActive excludes a node that is about to exit.
 func (n *nodeState) isActive() bool {
@@ -179,7 +184,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 
 // observePoll records a poll, and reports whether the shards need a new evaluation.
 func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
-	previous := node.status
+	previous, wasServing := node.status, node.isServing()
 	node.status, node.isCurrent = poll.Status, poll.Node.StoreId == node.descriptor.StoreId
 	node.omitsReplicas = poll.OmitReplicas
 	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {
@@ -191,6 +196,7 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 		node.reachableSince = now
 	}
 	node.topologyVersion = node.status.GetTopologyVersion()
+	node.hasMissedRecovery = hasMissedRecovery(p.plan.Topology, node.status)
 	if node.awaitedPoll != 0 && poll.Round >= node.awaitedPoll {
 		node.isBusy, node.awaitedPoll = false, 0
 	}
@@ -210,7 +216,7 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	p.trackDamage(node)
 	p.observeLoad(node)
 	hasChanged := (previous == nil) != (node.status == nil) || previous.GetState() != node.status.GetState() ||
-		previous.GetNode().GetStoreId() != node.status.GetNode().GetStoreId()
+		previous.GetNode().GetStoreId() != node.status.GetNode().GetStoreId() || wasServing != node.isServing()
 	if hasChanged || node.damage != nil && !p.mayHaveUniqueWrites(node) {
 		p.nextFullRound = 0
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -67,4 +69,94 @@ func TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second command does not know of the first, whose topology has changed more often since.
+func TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes(t *testing.T) {
+	runIdleCluster(t, newOptions().keepMarkers(), func(s *simulation) {
+		first, second, key := s.nodes[:2], s.nodes[2:4], s.getKey(testedShard, "key")
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
+		s.monitor.allowRecovery(s.nodes...)
+		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.nodes[2:]...))
+		for range 5 {
+			s.setReplicaCount(2)
+			s.setReplicaCount(5)
+		}
+		s.crashNodes(simdisk.ProcessCrash, first...)
+		s.monitor.allowRecovery()
+		for _, machine := range second {
+			machine.startProcess()
+		}
+		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.getOtherNodes(second...)...))
+		s.setReplicaCount(2)
+		s.applyOnAny(newPut(key, "new"), second...)
+		s.setReplicaCount(5)
+		s.startNodes()
+		s.waitUntilHealthy()
+		s.requireLinearizableValue(key, "new", s.nodes...)
+	})
+}
+
+// Both recoveries take a write. The later one continues, and the stores of the earlier one keep theirs.
+func TestRecover_ReusesNoVersionOfAnEarlierRecoveryOnTheLostNodes(t *testing.T) {
+	runIdleCluster(t, newOptions().keepMarkers(), func(s *simulation) {
+		first, second, key := s.nodes[:2], s.nodes[2:4], s.getKey(testedShard, "key")
+		recoverAndPut := func(value string, survivors []*simNode) (version uint64) {
+			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.getOtherNodes(survivors...)...))
+			s.setReplicaCount(2)
+			version = s.applyOnAny(newPut(key, value), survivors...).Results[0].Version
+			s.setReplicaCount(5)
+			return version
+		}
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
+		s.monitor.allowRecovery(s.nodes...)
+		firstVersion := recoverAndPut("first", first)
+		s.crashNodes(simdisk.ProcessCrash, first...)
+		s.monitor.allowRecovery()
+		for _, machine := range second {
+			machine.startProcess()
+		}
+		require.Greater(s.t, recoverAndPut("second", second), firstVersion)
+		s.startNodes()
+		s.requireStoresAreKept(first...)
+		require.ErrorContains(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial)), "nodes [1 2] may have writes that it lacks")
+		s.loseMajority(first...)
+		s.startNodes()
+		s.requireLinearizableValue(key, "second", s.nodes...)
+	})
+}
+
+// The first recovery has rebuilt a shard on one node. The second does not need that node, and continues with the shard's other replicas.
+func TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery(t *testing.T) {
+	options := newOptions().keepMarkers()
+	options.shardCount, options.replicaCount = 1, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		topology := s.requireAdminClient(s.adminDialer.Dial).GetTopology()
+		key, unnamed := s.getKey(testedShard, "key"), s.nodes[topology.Shards[testedShard].NodeIds[0]-1]
+		others := s.getOtherNodes(unnamed)
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.ProcessCrash, others...)
+		s.monitor.allowRecovery(s.nodes...)
+		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), others...))
+		s.crashNodes(simdisk.ProcessCrash, unnamed)
+		s.monitor.allowRecovery()
+		for _, machine := range others {
+			machine.startProcess()
+		}
+		s.applyOnAny(newPut(key, "new"), others...)
+		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{MinTopologyVersion: uint64(time.Now().UnixMicro())})
+		}))
+		time.Sleep(5 * time.Second)
+		unnamed.startProcess()
+		s.requireStoresAreKept(unnamed)
+		s.requireLinearizableValue(key, "new", others...)
+		s.loseMajority(unnamed)
+		unnamed.startProcess()
+	})
 }

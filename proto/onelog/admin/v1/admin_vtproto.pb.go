@@ -200,6 +200,7 @@ func (m *FenceStoresRequest) CloneVT() *FenceStoresRequest {
 	}
 	r := new(FenceStoresRequest)
 	r.RecoveryId = m.RecoveryId
+	r.MinTopologyVersion = m.MinTopologyVersion
 	if rhs := m.StoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -558,6 +559,9 @@ func (this *FenceStoresRequest) EqualVT(that *FenceStoresRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.MinTopologyVersion != that.MinTopologyVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1080,6 +1084,11 @@ func (m *FenceStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinTopologyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTopologyVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Placements) > 0 {
 		for k := range m.Placements {
 			v := m.Placements[k]
@@ -1451,6 +1460,9 @@ func (m *FenceStoresRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.MinTopologyVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTopologyVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2797,6 +2809,25 @@ func (m *FenceStoresRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Placements[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTopologyVersion", wireType)
+			}
+			m.MinTopologyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4423,6 +4454,25 @@ func (m *FenceStoresRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Placements[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTopologyVersion", wireType)
+			}
+			m.MinTopologyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTopologyVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
