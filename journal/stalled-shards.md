@@ -11,3 +11,6 @@
 **Cost.** When a disk is so slow that several tables take over 500 ms each, their shards are throttled at half of the budget instead of all of it, and the others write smaller tables. Memory is finite, so dozens of large stalled shards still leave little.
 
 **Test.** `TestFaultyFlushes_OfSeveralShardsThrottleNoOtherShardOfTheirWorker` stalls or fails six shards. Before the fix, 200 small puts to a seventh took 199 and 31 flushes. On a real process with three failing shards they now take none.
+
+**Open.** A second check found that nine failing shards of 16 still stop a node, with 11 MiB of a replay budget of 64 MiB. The log takes more than eight old shards for a lag of all flushes, and throttles instead of moving their entries.
+Leaving stalled shards out of that count was not built: on a slow or full disk all shards are stalled, and the log would copy their entries when the disk can least afford it. `test/repro/nine_stalled_shards_stop_node.py` shows it.
