@@ -34,9 +34,26 @@ A second check by a model found that `recover` still took such nodes for lost wi
 
 Another empty volume at the same location, or a data directory that is renamed away, gives the same observations as a replaced disk. No rule can rebuild one and refuse the other.
 
-`test/repro/exchanged_volumes_in_turn.py` shows it. Until its last step, every node observes five disks that are replaced in turn, during which the cluster must accept writes. That step then deletes
-every directory that has the last ones. The shards refuse requests, and give no old value. In a run that kept those directories and put them back afterwards, all 60 increments were read without a command.
-Only a command for each replaced disk would exclude the case, at the cost of the automatic rebuild.
+A script, `exchanged_volumes_in_turn.py`, gave five nodes an empty volume in turn under writes. It then deleted all five new volumes, returned to the first ones, and expected every write.
+It was listed as a loss without a failed disk, but no system that rebuilds replaced disks can pass it:
+
+1. Until the deletion, every node observes exactly what it does when five disks fail and are replaced in turn. The cluster must accept writes then.
+2. The first volumes are detached during those writes, so only the new ones can hold them.
+3. The deletion therefore destroys every copy of those writes, which is the failure of five disks of five.
+
+What can be required is that no old value is served and that nothing is lost while every volume exists. Both hold, because a store is erased only after every shard has committed its removal, and a removed replica is revoked.
+`TestExchangedVolumes_LoseNoWriteWhileAllAreKept` replaces the script: the first volumes refuse requests, and the new ones then serve every write without a command.
+
+A simulation that was not kept gave each of three nodes two volumes, and exchanged random subsets twelve times under the checked workload. In 132 schedules it found no wrong answer, and no state from which no choice of volumes served again.
+The choice with which the cluster had last served was not always that one, because shards had moved on meanwhile. `status` lists the voters that are on other volumes.
+
+## A controller of an earlier release
+
+A review by a model suspected that such a controller erases an upgraded node whose `log/` volume is not mounted. It does, as it does with its own release's nodes, but only after every shard has removed the store.
+With controllers of formats 1, 2 and 3, four of five real nodes were upgraded in turn without `log/`, ignoring `status --check`, which failed from the first. Two stores were erased, or three with format 1, and the shards then refused
+writes instead of removing another. With the volumes back, every acknowledged increment was read, and `node replace` made the cluster healthy.
+
+Refusing the erasure was not built. The store is outdated by then and must be rebuilt anyway, and the node cannot prevent the removal.
 
 ## Cost
 
