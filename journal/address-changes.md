@@ -35,8 +35,8 @@ A safe version needs the operator's statement that the originals are gone, and a
 | Case | Why no answer is wrong |
 |---|---|
 | The nodes are copies, and the originals were silent | The two have different IDs, as after a restore. Neither reaches the other, and a client of the originals refuses the copies |
-| Some nodes are old copies | Every node must be named, so each store that saw a later state is dialed and rejects them. `--lost-nodes` waives that for nodes that the operator gives up, as a majority of rolled-back disks without a witness is undetectable anyway |
-| The command is interrupted, or runs twice at once | Nodes with different IDs are partitioned, and at most one side has a shard's majority. A repeat finds the cluster by its store IDs, and draws another ID |
+| Some nodes are old copies | Every node must be named, and the command [compares their sightings](relocation-merges-histories.md) first. `--lost-nodes` waives that for nodes that the operator gives up, as a majority of rolled-back disks without a witness is undetectable anyway |
+| The command is interrupted, or runs twice at once | Nodes with different IDs are partitioned, and at most one side has a shard's majority. A repeat [merges only stores that were prepared together](relocation-merges-histories.md), and draws another ID |
 | A node crashes between its two files | The request is stored first, and every start completes it |
 | The stored plan still has the previous ID and addresses | Every read of the plan first commits the local ones, so no controller acts on the originals |
 

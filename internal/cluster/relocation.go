@@ -8,6 +8,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
@@ -32,6 +36,7 @@ type RelocationOptions struct {
 type relocation struct {
 	connections *Connections
 	statuses    []*nodev1.NodeStatus
+	states      []*nodev1.RelocationState
 	topologies  []*nodev1.Topology
 	// newest is the topology with the highest version.
 	newest *nodev1.Topology
@@ -59,6 +64,12 @@ func Relocate(ctx context.Context, options RelocationOptions) (*Client, error) {
 		if err := r.checkRegisteredAddresses(ctx); err != nil {
 			return err
 		}
+		if err := cmp.Or(r.checkClusterIDs(), r.checkMajorities()); err != nil {
+			return retry.MarkPermanent(err)
+		}
+		if err := r.checkSightings(ctx); err != nil {
+			return err
+		}
 		if !options.AcceptsNewClusterID {
 			return retry.MarkPermanent(errors.New("the nodes can be relocated, and nothing was changed. The cluster will get a new ID, so its clients must restart. " +
 				"Check that these are the nodes' latest data directories and that no copy of them runs, and repeat the command with --accept-new-cluster-id"))
@@ -66,7 +77,9 @@ func Relocate(ctx context.Context, options RelocationOptions) (*Client, error) {
 		// The expected ID is about to be replaced.
 		options.ClusterID = 0
 		topology, err := r.relocateNodes(ctx)
-		client = NewClient(connections, topology)
+		if err == nil {
+			client = NewClient(connections, topology)
+		}
 		return err
 	})
 	if err == nil {
@@ -94,17 +107,20 @@ func probeRelocation(ctx context.Context, connections *Connections, addresses []
 	if err != nil {
 		return nil, err
 	}
-	r := &relocation{connections: connections, statuses: statuses, topologies: make([]*nodev1.Topology, len(statuses))}
+	r := &relocation{connections: connections, statuses: statuses, states: make([]*nodev1.RelocationState, len(statuses))}
 	if err := RunAll(len(statuses), func(index int) (err error) {
 		if state := statuses[index].State; state != nodev1.NodeStatus_STATE_ACTIVE {
 			return retry.MarkPermanent(fmt.Errorf("node at %s is %s: start it with its store, or name it in --lost-nodes instead", addresses[index], formatState(state.String())))
 		}
 		return r.callNode(ctx, index, func(ctx context.Context, node nodev1.RelocationClient) (err error) {
-			r.topologies[index], err = node.PrepareRelocation(ctx, &nodev1.Empty{})
+			r.states[index], err = node.GetRelocationState(ctx, &nodev1.Empty{})
 			return err
 		})
 	}); err != nil {
 		return nil, err
+	}
+	for _, state := range r.states {
+		r.topologies = append(r.topologies, state.Topology)
 	}
 	r.newest = slices.MaxFunc(r.topologies, func(a, b *nodev1.Topology) int { return cmp.Compare(a.Version, b.Version) })
 	return r, nil
@@ -115,6 +131,9 @@ func (r *relocation) callNode(ctx context.Context, index int, call func(context.
 	defer cancel()
 	address := r.statuses[index].Node.ClientAddress
 	if err := call(ctx, nodev1.NewRelocationClient(addressConnection{r.connections, address})); err != nil {
+		if status.Code(err) == codes.FailedPrecondition {
+			err = retry.MarkPermanent(err)
+		}
 		return fmt.Errorf("relocate node at %s: %w", address, err)
 	}
 	return nil
@@ -187,18 +206,104 @@ func (r *relocation) checkRegisteredAddresses(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// relocateNodes returns the newest topology as the nodes change it.
-func (r *relocation) relocateNodes(ctx context.Context) (*nodev1.Topology, error) {
-	var nodes []*nodev1.NodeDescriptor
-	for _, nodeStatus := range r.statuses {
-		nodes = append(nodes, nodeStatus.Node)
+// checkClusterIDs accepts several IDs only as the result of an interrupted call. A store that was left out,
+// or the original of a relocated copy, may have continued another history.
+func (r *relocation) checkClusterIDs() error {
+	for index, state := range r.states {
+		for otherIndex, other := range r.states[:index] {
+			clusterID, otherID := state.Topology.ClusterId, other.Topology.ClusterId
+			if clusterID != otherID && !slices.Contains(state.PreparedClusterIds, otherID) && !slices.Contains(other.PreparedClusterIds, clusterID) {
+				return fmt.Errorf("node %d has cluster ID %d and node %d has %d, and no interrupted relocation has separated them; "+
+					"a node that was left out may have another history, so start it empty and replace it",
+					r.statuses[otherIndex].Node.Id, otherID, r.statuses[index].Node.Id, clusterID)
+			}
+		}
 	}
-	topology := r.newest.CloneVT()
-	topology.Relocate(rand.Uint64()|1, nodes)
-	return topology, RunAll(len(nodes), func(index int) error {
+	return nil
+}
+
+// checkMajorities refuses to leave half of a shard's voters with the previous cluster ID. They could
+// serve, and a recovery under the new ID cannot fence them: see Topology.FencesAcrossRelocation.
+func (r *relocation) checkMajorities() error {
+	isListed, memberships := make(map[uint64]bool), make(map[uint32]*nodev1.Membership)
+	for index, state := range r.states {
+		isListed[r.statuses[index].Node.StoreId] = true
+		for _, replica := range state.Replicas {
+			if replica.Membership.GetVersion() >= memberships[replica.ShardId].GetVersion() {
+				memberships[replica.ShardId] = replica.Membership
+			}
+		}
+	}
+	for shardID := range uint32(len(r.newest.Shards)) {
+		voterCount, listedCount := 0, 0
+		for _, member := range memberships[shardID].GetMembers() {
+			if !member.Learner && !member.IsPlaceholder() {
+				if voterCount++; isListed[member.StoreId] {
+					listedCount++
+				}
+			}
+		}
+		if 2*listedCount <= voterCount {
+			return fmt.Errorf("the nodes have %d voters of shard %d, which is no majority, and the others could not be fenced afterwards; "+
+				`start more nodes with their stores, run "onelog recover" at the registered addresses, or restore a backup`, listedCount, shardID)
+		}
+	}
+	return nil
+}
+
+// newRequest returns the request for the node at index, with the positions that the other nodes have seen of it.
+func (r *relocation) newRequest(index int, clusterID uint64) *nodev1.RelocateRequest {
+	request := &nodev1.RelocateRequest{
+		StoreId: r.statuses[index].Node.StoreId, ClusterId: clusterID, PreviousClusterId: r.topologies[index].ClusterId, Sightings: make(map[uint32]*nodev1.LogPosition),
+	}
+	for otherIndex, other := range r.statuses {
+		request.Nodes = append(request.Nodes, other.Node)
+		if seen := r.states[otherIndex].Sightings[request.StoreId]; seen != nil {
+			request.Sightings[other.Node.Id] = seen
+		}
+	}
+	return request
+}
+
+// relocationMethod is PrepareRelocation or Relocate.
+type relocationMethod = func(nodev1.RelocationClient, context.Context, *nodev1.RelocateRequest, ...grpc.CallOption) (*nodev1.Empty, error)
+
+// sendRequests calls method on the nodes whose indexes isSelected accepts.
+func (r *relocation) sendRequests(ctx context.Context, method relocationMethod, clusterID uint64, isSelected func(index int) bool) error {
+	return RunAll(len(r.statuses), func(index int) error {
+		if !isSelected(index) {
+			return nil
+		}
 		return r.callNode(ctx, index, func(ctx context.Context, node nodev1.RelocationClient) error {
-			_, err := node.Relocate(ctx, &nodev1.RelocateRequest{StoreId: nodes[index].StoreId, ClusterId: topology.ClusterId, Nodes: nodes})
+			_, err := method(node, ctx, r.newRequest(index, clusterID))
 			return err
 		})
 	})
+}
+
+func selectAll(int) bool { return true }
+
+// checkSightings refuses old copies before any of them can serve.
+func (r *relocation) checkSightings(ctx context.Context) error {
+	return r.sendRequests(ctx, nodev1.RelocationClient.PrepareRelocation, 0, selectAll)
+}
+
+// isAtRegisteredAddress reports whether the node at index can take part under its present cluster ID.
+func (r *relocation) isAtRegisteredAddress(index int) bool {
+	reported := r.statuses[index].Node
+	return planner.FindNode(r.topologies[index], reported.Id).GetClientAddress() == reported.ClientAddress
+}
+
+// relocateNodes returns the newest topology as the nodes change it. The nodes that have not moved
+// go first, so that none of them can follow the originals of copies that serve under the new ID.
+func (r *relocation) relocateNodes(ctx context.Context) (*nodev1.Topology, error) {
+	topology, clusterID := r.newest.CloneVT(), rand.Uint64()|1
+	topology.Relocate(clusterID, r.newRequest(0, clusterID).Nodes)
+	if err := r.sendRequests(ctx, nodev1.RelocationClient.PrepareRelocation, clusterID, selectAll); err != nil {
+		return nil, err
+	}
+	if err := r.sendRequests(ctx, nodev1.RelocationClient.Relocate, clusterID, r.isAtRegisteredAddress); err != nil {
+		return nil, err
+	}
+	return topology, r.sendRequests(ctx, nodev1.RelocationClient.Relocate, clusterID, func(index int) bool { return !r.isAtRegisteredAddress(index) })
 }

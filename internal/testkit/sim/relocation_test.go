@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -111,7 +112,7 @@ func TestRelocation_ActivatesNoOldCopiesOfAMajority(t *testing.T) {
 		copies := append(s.startCopies(s.nodes[4]), old...)
 		stop := s.watchReads(key, "new", copies...)
 		_, err = s.relocateNodes(copies)
-		require.ErrorContains(s.t, err, "the metadata group does not answer")
+		require.ErrorContains(s.t, err, "so this is an old copy")
 		require.Zero(s.t, stop())
 	})
 }
@@ -126,6 +127,87 @@ func TestRelocation_ContinuesWithoutALostNode(t *testing.T) {
 	})
 }
 
+func TestRelocation_LeavesNoMajorityWithThePreviousID(t *testing.T) {
+	runRelocationScenario(t, 5, func(s *simulation, _ []byte) {
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		_, err := s.relocateNodes(s.startCopies(s.nodes[:2]...), 3, 4, 5)
+		require.ErrorContains(s.t, err, "no majority")
+	})
+}
+
+func TestRelocation_MergesNoStoreThatItHasNotPrepared(t *testing.T) {
+	for name, lostNodeIDs := range map[string][]uint32{"omitted node": {5}, "original of a copy": nil} {
+		t.Run(name, func(t *testing.T) {
+			runRelocationScenario(t, 5, func(s *simulation, key []byte) {
+				s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+				copies := s.startCopies(s.nodes[:5-len(lostNodeIDs)]...)
+				clusterID, err := s.relocateNodes(copies, lostNodeIDs...)
+				require.NoError(s.t, err)
+				s.applyOnAny(newPut(key, "relocated"), copies...)
+				s.crashNodes(simdisk.ProcessCrash, copies[4:]...)
+
+				s.startNodes()
+				s.applyRequest(newPut(key, "original"))
+				s.crashNodes(simdisk.ProcessCrash, s.nodes[:4]...)
+				_, err = s.relocateNodes(append(copies[:4:4], s.nodes[4]))
+				require.ErrorContains(s.t, err, "no interrupted relocation has separated them")
+				s.requireRelocatedValue(key, "relocated", clusterID, copies[:4])
+			})
+		})
+	}
+}
+
+// relocateAfterRecovery recovers on the first two nodes, and moves them. The other three are down.
+func (s *simulation) relocateAfterRecovery(key []byte) (copies, lost []*simNode) {
+	survivors, lost := s.nodes[:2], s.nodes[2:]
+	s.crashNodes(simdisk.ProcessCrash, lost...)
+	s.monitor.allowRecovery(lost...)
+	time.Sleep(unmountedDuration)
+	_, err := s.recoverWithOptions(newRecoveryOptions(lost...))
+	require.NoError(s.t, err)
+	s.waitUntil(rejoinLimit, "both survivors to vote", func() error {
+		for _, replica := range survivors[0].requireStatus().Replicas {
+			if members := replica.Membership.GetMembers(); len(members) != 2 || members[0].Learner || members[1].Learner {
+				return fmt.Errorf("shard %d has the members %v", replica.ShardId, members)
+			}
+		}
+		return nil
+	})
+	s.requireLinearizableValue(key, "old", survivors...)
+	s.crashNodes(simdisk.ProcessCrash, survivors...)
+	time.Sleep(unmountedDuration)
+	copies = s.startCopies(survivors...)
+	_, err = s.relocateNodes(copies, 3, 4, 5)
+	require.NoError(s.t, err)
+	return copies, lost
+}
+
+func TestRelocation_KeepsTheFenceOfAnEarlierRecovery(t *testing.T) {
+	runRelocationScenario(t, 5, func(s *simulation, key []byte) {
+		copies, lost := s.relocateAfterRecovery(key)
+		for _, machine := range lost {
+			machine.startProcess()
+			s.waitUntilFenced(rejoinLimit, machine)
+		}
+		s.crashNodes(simdisk.ProcessCrash, copies...)
+	})
+}
+
+func TestRelocation_FencesLostStoresThatReachARelocatedNodeBeforeTheyServe(t *testing.T) {
+	runRelocationScenario(t, 5, func(s *simulation, key []byte) {
+		copies, lost := s.relocateAfterRecovery(key)
+		s.fabric.ResolveName(getHosts(lost...), s.nodes[0].host, copies[0].host)
+		stop := s.watchReads(key, "old", lost...)
+		for _, machine := range lost {
+			machine.startProcess()
+		}
+		s.waitUntilFenced(rejoinLimit, lost...)
+		require.Zero(s.t, stop())
+		s.crashNodes(simdisk.ProcessCrash, copies...)
+		s.fabric.ResolveName(getHosts(lost...), s.nodes[0].host, s.nodes[0].host)
+	})
+}
+
 func TestRelocation_IsRefusedWhileTheMetadataGroupHasALeader(t *testing.T) {
 	runRelocationScenario(t, 5, func(s *simulation, _ []byte) {
 		s.nodes[4].crashProcess(simdisk.ProcessCrash)
@@ -135,9 +217,9 @@ func TestRelocation_IsRefusedWhileTheMetadataGroupHasALeader(t *testing.T) {
 	})
 }
 
-// A relocation syncs three files, and the data directory after each of them and after its removal of the request.
+// A relocation syncs five files, and the data directory after each of them and after its removal of the request.
 func TestRelocation_CanBeRepeatedAfterAPowerLossAtEachStep(t *testing.T) {
-	for step := range int32(7) {
+	for step := range int32(11) {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			runRelocationScenario(t, 3, func(s *simulation, key []byte) {
 				s.crashNodes(simdisk.ProcessCrash, s.nodes...)
@@ -159,4 +241,24 @@ func TestRelocation_CanBeRepeatedAfterAPowerLossAtEachStep(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The node that has not moved gets the new ID first, so an outage of it leaves the copies passive.
+func TestRelocation_ActivatesNoCopyBeforeTheUnmovedNodes(t *testing.T) {
+	runRelocationScenario(t, 3, func(s *simulation, _ []byte) {
+		unmoved := s.nodes[2]
+		originalID := unmoved.requireStatus().ClusterId
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[:2]...)
+		copies := s.startCopies(s.nodes[:2]...)
+		time.Sleep(unmountedDuration)
+		crashed := unmoved.crashAtOperation(1, func(path string) bool { return strings.HasPrefix(path, dataDirectory+"/relocation") }, simdisk.ProcessCrash)
+		_, err := s.relocateNodes(append(copies, unmoved))
+		require.Error(s.t, err)
+		s.waitForEvent(crashed, "the crash of the unmoved node")
+		for _, machine := range copies {
+			status, err := machine.getService().GetStatus(s.ctx, &nodev1.GetStatusRequest{OmitReplicas: true})
+			require.NoError(s.t, err)
+			require.Equal(s.t, originalID, status.ClusterId)
+		}
+	})
 }

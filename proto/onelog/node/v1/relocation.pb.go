@@ -21,20 +21,147 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RelocationState struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Topology *Topology              `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The new IDs of the relocations that have prepared this store, except those that it has applied.
+	PreparedClusterIds []uint64 `protobuf:"fixed64,2,rep,packed,name=prepared_cluster_ids,json=preparedClusterIds,proto3" json:"prepared_cluster_ids,omitempty"`
+	// By store ID, the latest log position that this store has seen of each peer.
+	Sightings     map[uint64]*LogPosition `protobuf:"bytes,3,rep,name=sightings,proto3" json:"sightings,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Replicas      []*ReplicaStatus        `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelocationState) Reset() {
+	*x = RelocationState{}
+	mi := &file_onelog_node_v1_relocation_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelocationState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelocationState) ProtoMessage() {}
+
+func (x *RelocationState) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_relocation_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelocationState.ProtoReflect.Descriptor instead.
+func (*RelocationState) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_relocation_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *RelocationState) GetTopology() *Topology {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *RelocationState) GetPreparedClusterIds() []uint64 {
+	if x != nil {
+		return x.PreparedClusterIds
+	}
+	return nil
+}
+
+func (x *RelocationState) GetSightings() map[uint64]*LogPosition {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+func (x *RelocationState) GetReplicas() []*ReplicaStatus {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// PreparedRelocations is the content of a file in the data directory.
+type PreparedRelocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ClusterIds    []uint64               `protobuf:"fixed64,2,rep,packed,name=cluster_ids,json=clusterIds,proto3" json:"cluster_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedRelocations) Reset() {
+	*x = PreparedRelocations{}
+	mi := &file_onelog_node_v1_relocation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedRelocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedRelocations) ProtoMessage() {}
+
+func (x *PreparedRelocations) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_relocation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedRelocations.ProtoReflect.Descriptor instead.
+func (*PreparedRelocations) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_relocation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PreparedRelocations) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *PreparedRelocations) GetClusterIds() []uint64 {
+	if x != nil {
+		return x.ClusterIds
+	}
+	return nil
+}
+
 type RelocateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The new ID.
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The IDs and the addresses of the nodes that take part.
-	Nodes         []*NodeDescriptor `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*NodeDescriptor `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The ID that the store must have, so that it follows only one of two concurrent relocations.
+	PreviousClusterId uint64 `protobuf:"fixed64,4,opt,name=previous_cluster_id,json=previousClusterId,proto3" json:"previous_cluster_id,omitempty"`
+	// By node ID, the log position that each other node has seen of this store.
+	Sightings     map[uint32]*LogPosition `protobuf:"bytes,5,rep,name=sightings,proto3" json:"sightings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelocateRequest) Reset() {
 	*x = RelocateRequest{}
-	mi := &file_onelog_node_v1_relocation_proto_msgTypes[0]
+	mi := &file_onelog_node_v1_relocation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +173,7 @@ func (x *RelocateRequest) String() string {
 func (*RelocateRequest) ProtoMessage() {}
 
 func (x *RelocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_relocation_proto_msgTypes[0]
+	mi := &file_onelog_node_v1_relocation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +186,7 @@ func (x *RelocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelocateRequest.ProtoReflect.Descriptor instead.
 func (*RelocateRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_relocation_proto_rawDescGZIP(), []int{0}
+	return file_onelog_node_v1_relocation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RelocateRequest) GetStoreId() uint64 {
@@ -83,19 +210,51 @@ func (x *RelocateRequest) GetNodes() []*NodeDescriptor {
 	return nil
 }
 
+func (x *RelocateRequest) GetPreviousClusterId() uint64 {
+	if x != nil {
+		return x.PreviousClusterId
+	}
+	return 0
+}
+
+func (x *RelocateRequest) GetSightings() map[uint32]*LogPosition {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
 var File_onelog_node_v1_relocation_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_relocation_proto_rawDesc = "" +
 	"\n" +
-	"\x1fonelog/node/v1/relocation.proto\x12\x0eonelog.node.v1\x1a\x19onelog/node/v1/node.proto\"\x81\x01\n" +
+	"\x1fonelog/node/v1/relocation.proto\x12\x0eonelog.node.v1\x1a\x19onelog/node/v1/node.proto\"\xdd\x02\n" +
+	"\x0fRelocationState\x124\n" +
+	"\btopology\x18\x01 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x120\n" +
+	"\x14prepared_cluster_ids\x18\x02 \x03(\x06R\x12preparedClusterIds\x12L\n" +
+	"\tsightings\x18\x03 \x03(\v2..onelog.node.v1.RelocationState.SightingsEntryR\tsightings\x129\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1d.onelog.node.v1.ReplicaStatusR\breplicas\x1aY\n" +
+	"\x0eSightingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.onelog.node.v1.LogPositionR\x05value:\x028\x01\"Q\n" +
+	"\x13PreparedRelocations\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
+	"\vcluster_ids\x18\x02 \x03(\x06R\n" +
+	"clusterIds\"\xda\x02\n" +
 	"\x0fRelocateRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x124\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x1e.onelog.node.v1.NodeDescriptorR\x05nodes2\x96\x01\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x1e.onelog.node.v1.NodeDescriptorR\x05nodes\x12.\n" +
+	"\x13previous_cluster_id\x18\x04 \x01(\x06R\x11previousClusterId\x12L\n" +
+	"\tsightings\x18\x05 \x03(\v2..onelog.node.v1.RelocateRequest.SightingsEntryR\tsightings\x1aY\n" +
+	"\x0eSightingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.onelog.node.v1.LogPositionR\x05value:\x028\x012\xeb\x01\n" +
 	"\n" +
-	"Relocation\x12D\n" +
-	"\x11PrepareRelocation\x12\x15.onelog.node.v1.Empty\x1a\x18.onelog.node.v1.Topology\x12B\n" +
+	"Relocation\x12L\n" +
+	"\x12GetRelocationState\x12\x15.onelog.node.v1.Empty\x1a\x1f.onelog.node.v1.RelocationState\x12K\n" +
+	"\x11PrepareRelocation\x12\x1f.onelog.node.v1.RelocateRequest\x1a\x15.onelog.node.v1.Empty\x12B\n" +
 	"\bRelocate\x12\x1f.onelog.node.v1.RelocateRequest\x1a\x15.onelog.node.v1.EmptyB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
 
 var (
@@ -110,24 +269,38 @@ func file_onelog_node_v1_relocation_proto_rawDescGZIP() []byte {
 	return file_onelog_node_v1_relocation_proto_rawDescData
 }
 
-var file_onelog_node_v1_relocation_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_onelog_node_v1_relocation_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_onelog_node_v1_relocation_proto_goTypes = []any{
-	(*RelocateRequest)(nil), // 0: onelog.node.v1.RelocateRequest
-	(*NodeDescriptor)(nil),  // 1: onelog.node.v1.NodeDescriptor
-	(*Empty)(nil),           // 2: onelog.node.v1.Empty
-	(*Topology)(nil),        // 3: onelog.node.v1.Topology
+	(*RelocationState)(nil),     // 0: onelog.node.v1.RelocationState
+	(*PreparedRelocations)(nil), // 1: onelog.node.v1.PreparedRelocations
+	(*RelocateRequest)(nil),     // 2: onelog.node.v1.RelocateRequest
+	nil,                         // 3: onelog.node.v1.RelocationState.SightingsEntry
+	nil,                         // 4: onelog.node.v1.RelocateRequest.SightingsEntry
+	(*Topology)(nil),            // 5: onelog.node.v1.Topology
+	(*ReplicaStatus)(nil),       // 6: onelog.node.v1.ReplicaStatus
+	(*NodeDescriptor)(nil),      // 7: onelog.node.v1.NodeDescriptor
+	(*LogPosition)(nil),         // 8: onelog.node.v1.LogPosition
+	(*Empty)(nil),               // 9: onelog.node.v1.Empty
 }
 var file_onelog_node_v1_relocation_proto_depIdxs = []int32{
-	1, // 0: onelog.node.v1.RelocateRequest.nodes:type_name -> onelog.node.v1.NodeDescriptor
-	2, // 1: onelog.node.v1.Relocation.PrepareRelocation:input_type -> onelog.node.v1.Empty
-	0, // 2: onelog.node.v1.Relocation.Relocate:input_type -> onelog.node.v1.RelocateRequest
-	3, // 3: onelog.node.v1.Relocation.PrepareRelocation:output_type -> onelog.node.v1.Topology
-	2, // 4: onelog.node.v1.Relocation.Relocate:output_type -> onelog.node.v1.Empty
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5,  // 0: onelog.node.v1.RelocationState.topology:type_name -> onelog.node.v1.Topology
+	3,  // 1: onelog.node.v1.RelocationState.sightings:type_name -> onelog.node.v1.RelocationState.SightingsEntry
+	6,  // 2: onelog.node.v1.RelocationState.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	7,  // 3: onelog.node.v1.RelocateRequest.nodes:type_name -> onelog.node.v1.NodeDescriptor
+	4,  // 4: onelog.node.v1.RelocateRequest.sightings:type_name -> onelog.node.v1.RelocateRequest.SightingsEntry
+	8,  // 5: onelog.node.v1.RelocationState.SightingsEntry.value:type_name -> onelog.node.v1.LogPosition
+	8,  // 6: onelog.node.v1.RelocateRequest.SightingsEntry.value:type_name -> onelog.node.v1.LogPosition
+	9,  // 7: onelog.node.v1.Relocation.GetRelocationState:input_type -> onelog.node.v1.Empty
+	2,  // 8: onelog.node.v1.Relocation.PrepareRelocation:input_type -> onelog.node.v1.RelocateRequest
+	2,  // 9: onelog.node.v1.Relocation.Relocate:input_type -> onelog.node.v1.RelocateRequest
+	0,  // 10: onelog.node.v1.Relocation.GetRelocationState:output_type -> onelog.node.v1.RelocationState
+	9,  // 11: onelog.node.v1.Relocation.PrepareRelocation:output_type -> onelog.node.v1.Empty
+	9,  // 12: onelog.node.v1.Relocation.Relocate:output_type -> onelog.node.v1.Empty
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_relocation_proto_init() }
@@ -142,7 +315,7 @@ func file_onelog_node_v1_relocation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_relocation_proto_rawDesc), len(file_onelog_node_v1_relocation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

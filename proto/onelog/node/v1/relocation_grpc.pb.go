@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Relocation_PrepareRelocation_FullMethodName = "/onelog.node.v1.Relocation/PrepareRelocation"
-	Relocation_Relocate_FullMethodName          = "/onelog.node.v1.Relocation/Relocate"
+	Relocation_GetRelocationState_FullMethodName = "/onelog.node.v1.Relocation/GetRelocationState"
+	Relocation_PrepareRelocation_FullMethodName  = "/onelog.node.v1.Relocation/PrepareRelocation"
+	Relocation_Relocate_FullMethodName           = "/onelog.node.v1.Relocation/Relocate"
 )
 
 // RelocationClient is the client API for Relocation service.
@@ -29,8 +30,10 @@ const (
 //
 // Relocation registers new addresses without the metadata group, under a new cluster ID.
 type RelocationClient interface {
-	// PrepareRelocation changes nothing. It returns the topology even if the process is not at its registered address.
-	PrepareRelocation(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Topology, error)
+	// GetRelocationState answers even if the process is not at its registered address.
+	GetRelocationState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RelocationState, error)
+	// PrepareRelocation fails if the store is an old copy. Otherwise it stores the request's cluster_id, unless that is 0.
+	PrepareRelocation(ctx context.Context, in *RelocateRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Relocate stores the request, which the node applies before it opens its store again.
 	Relocate(ctx context.Context, in *RelocateRequest, opts ...grpc.CallOption) (*Empty, error)
 }
@@ -43,9 +46,19 @@ func NewRelocationClient(cc grpc.ClientConnInterface) RelocationClient {
 	return &relocationClient{cc}
 }
 
-func (c *relocationClient) PrepareRelocation(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Topology, error) {
+func (c *relocationClient) GetRelocationState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RelocationState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Topology)
+	out := new(RelocationState)
+	err := c.cc.Invoke(ctx, Relocation_GetRelocationState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *relocationClient) PrepareRelocation(ctx context.Context, in *RelocateRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
 	err := c.cc.Invoke(ctx, Relocation_PrepareRelocation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -69,8 +82,10 @@ func (c *relocationClient) Relocate(ctx context.Context, in *RelocateRequest, op
 //
 // Relocation registers new addresses without the metadata group, under a new cluster ID.
 type RelocationServer interface {
-	// PrepareRelocation changes nothing. It returns the topology even if the process is not at its registered address.
-	PrepareRelocation(context.Context, *Empty) (*Topology, error)
+	// GetRelocationState answers even if the process is not at its registered address.
+	GetRelocationState(context.Context, *Empty) (*RelocationState, error)
+	// PrepareRelocation fails if the store is an old copy. Otherwise it stores the request's cluster_id, unless that is 0.
+	PrepareRelocation(context.Context, *RelocateRequest) (*Empty, error)
 	// Relocate stores the request, which the node applies before it opens its store again.
 	Relocate(context.Context, *RelocateRequest) (*Empty, error)
 	mustEmbedUnimplementedRelocationServer()
@@ -83,7 +98,10 @@ type RelocationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRelocationServer struct{}
 
-func (UnimplementedRelocationServer) PrepareRelocation(context.Context, *Empty) (*Topology, error) {
+func (UnimplementedRelocationServer) GetRelocationState(context.Context, *Empty) (*RelocationState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRelocationState not implemented")
+}
+func (UnimplementedRelocationServer) PrepareRelocation(context.Context, *RelocateRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareRelocation not implemented")
 }
 func (UnimplementedRelocationServer) Relocate(context.Context, *RelocateRequest) (*Empty, error) {
@@ -110,8 +128,26 @@ func RegisterRelocationServer(s grpc.ServiceRegistrar, srv RelocationServer) {
 	s.RegisterService(&Relocation_ServiceDesc, srv)
 }
 
-func _Relocation_PrepareRelocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Relocation_GetRelocationState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RelocationServer).GetRelocationState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Relocation_GetRelocationState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RelocationServer).GetRelocationState(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Relocation_PrepareRelocation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelocateRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -123,7 +159,7 @@ func _Relocation_PrepareRelocation_Handler(srv interface{}, ctx context.Context,
 		FullMethod: Relocation_PrepareRelocation_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RelocationServer).PrepareRelocation(ctx, req.(*Empty))
+		return srv.(RelocationServer).PrepareRelocation(ctx, req.(*RelocateRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -153,6 +189,10 @@ var Relocation_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "onelog.node.v1.Relocation",
 	HandlerType: (*RelocationServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetRelocationState",
+			Handler:    _Relocation_GetRelocationState_Handler,
+		},
 		{
 			MethodName: "PrepareRelocation",
 			Handler:    _Relocation_PrepareRelocation_Handler,
