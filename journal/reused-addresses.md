@@ -19,11 +19,30 @@ An empty node has no cluster ID, and the controller adopted it at any address th
 
 Requiring a command for every dead node was not taken. Most replacements of a machine outlast the replacement delay, so automatic repair would have ended for them.
 
-## What remains
+## A cluster that has never seen the other
 
-A cluster may never have seen the other's node, while the other does not adopt its empty directory first. With the same name, certificate authority and location, that
-directory gives the same observations as a replaced disk. Distinct cluster names exclude it.
+A further check by a model kept the first cluster down for the whole life of the second, and replaced the disk while only the first ran. None of the three rules applied, and the node answered with the first cluster's balance.
+
+The machine still knew better. Its marker in `/dev/shm` now keeps the cluster ID of the last store at the address, and a node without an identity reports it. If that is another cluster's,
+the controller records a reused address. The node also refuses the join by itself, because the old cluster may run an earlier release.
+`init`, `restore`, `node add`, `node set-address` and `node replace` are the operator's choice, so they copy the reported ID into the descriptor, which allows the join until the node is ready.
+The ID counts only for the boot that the marker names, because an earlier release runs stores without recording theirs.
+
+## What cannot be fixed
+
+After a reboot, the cluster's name is all that an empty node has. Take two runs in which a cluster cannot reach one node for a while, and then finds it empty:
+
+1. The machine was off, and got a new disk.
+2. A partition or an outage hid that the machine served another cluster of that name, and it then got a new disk and rebooted.
+
+Every process of the cluster, and the node, observe the same in both. The first run must end in a rebuild without a command, so the second does too. Only a configured name or a command for every replaced machine tells them apart.
+`test/repro/unseen_cluster_loses_empty_node.py` now includes the reboot. The Go client and the commands check the cluster ID, so only HTTP and unary gRPC callers of that address get the wrong data.
+
+| Not built | Reason |
+|---|---|
+| Require a command after every start of all nodes | A partition hides the other cluster as well as an outage does, and a power loss is when disks fail |
+| Keep the ID in a file outside the data directory | A new machine or container has no such file either |
 
 ## Cost and tests
 
-A dead node's replacement starts 7 s later. The tests are `TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun` and `TestPlanner_LetsAnotherClusterAdoptTheAddressOfADeadNodeFirst`.
+A dead node's replacement starts 7 s later. A machine that another cluster has used since its last boot needs `node replace`. The tests are `TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest`, `TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun` and `TestPlanner_LetsAnotherClusterAdoptTheAddressOfADeadNodeFirst`.

@@ -287,7 +287,7 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 			return err
 		}
 		plan.Topology.SetAddresses(descriptor, nodeStatus.Node)
-		descriptor.IsAddressReused = false
+		descriptor.IsAddressReused, descriptor.PreviousClusterId = false, nodeStatus.Node.PreviousClusterId
 		if request.AcceptsLocation && planner.NeedsRebuild(nodeStatus) {
 			descriptor.Location = nodeStatus.Node.Location
 		}

@@ -19,6 +19,15 @@ func (s *Survey) hasUnrecordedLocation(descriptor *nodev1.NodeDescriptor) bool {
 	return format.GetVersion(s.Topology) >= locationFormatVersion && planner.IsServing(descriptor, reported) && reported.Node.Location != descriptor.Location
 }
 
+// checkReplacement extends planner.CheckReplacement by the refusal of the node itself, which an earlier release's controller does not record.
+func (s *Survey) checkReplacement(descriptor *nodev1.NodeDescriptor) error {
+	reported := s.Statuses[descriptor.GetId()]
+	if err := planner.CheckReplacement(descriptor, reported); err != nil || !planner.NeedsRebuild(reported) {
+		return err
+	}
+	return s.Topology.CheckPreviousCluster(descriptor, reported.Node.PreviousClusterId)
+}
+
 // AcceptReplacement lets the controller rebuild a node in the empty or damaged
 // directory that it runs with: see planner.CheckReplacement. It has no effect on an intact store.
 func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
@@ -38,7 +47,7 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 		if err := survey.Failures[nodeID]; err != nil {
 			return fmt.Errorf("node %d: %w", nodeID, err)
 		}
-		if planner.CheckReplacement(planner.FindNode(survey.Topology, nodeID), survey.Statuses[nodeID]) == nil {
+		if survey.checkReplacement(planner.FindNode(survey.Topology, nodeID)) == nil {
 			return nil
 		}
 		ctx, cancel := withChangeTimeout(ctx)

@@ -68,6 +68,9 @@ func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined
 		return false, fmt.Errorf(`%w: the cluster has not recorded the location %s; mount the node's volumes, or run "onelog node replace %d"`,
 			consensus.ErrRefused, *n.location.Load(), request.NodeId)
 	}
+	if err := request.Topology.CheckPreviousCluster(findDescriptor(request.Topology, request.NodeId), n.config.Marker.GetClusterID()); err != nil && !request.AcceptsLocation {
+		return false, fmt.Errorf("%w: %w", consensus.ErrRefused, err)
+	}
 	return false, nil
 }
 

@@ -168,6 +168,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 // runStore returns nil only when ctx has ended.
 func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
+	n.config.Marker.SetClusterID(identity.ClusterId)
 	if err := n.directory.discardPreparedJoin(); err != nil {
 		return err
 	}

@@ -35,6 +35,9 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		TopologyVersion: n.LoadTopology().GetVersion(), Problem: current.problem, Ready: n.IsReady(),
 		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion,
 	}
+	if status.ClusterId == 0 {
+		status.Node.PreviousClusterId = config.Marker.GetClusterID()
+	}
 	if current.store == nil {
 		return status, current.fenced.addStatus(ctx, status, includeReplicas)
 	}

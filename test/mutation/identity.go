@@ -19,6 +19,16 @@ var identityMutations = []mutation{
 		tests:        []testName{namePlannerTest("TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun")},
 	},
 	{
+		name:         "controller_ignores_previous_cluster",
+		replacements: []replacement{{"internal/cluster/planner/adoption.go", "n.status.GetNode().GetPreviousClusterId()) != nil", "0) != nil"}},
+		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
+	},
+	{
+		name:         "node_ignores_previous_cluster",
+		replacements: []replacement{{"internal/node/join.go", "n.config.Marker.GetClusterID())", "0)"}},
+		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
+	},
+	{
 		name:         "relocation_keeps_cluster_id",
 		replacements: []replacement{{"internal/cluster/relocation.go", "rand.Uint64()|1", "topology.ClusterId|rand.Uint64()&0"}},
 		tests:        []testName{nameSimulationTest("TestRelocation_SeparatesCopiesFromOriginalsThatWereUnreachable")},
@@ -66,7 +76,7 @@ var identityMutations = []mutation{
 	{
 		name:         "reused_former_address_kept",
 		replacements: []replacement{{"internal/cluster/former_addresses.go", "return r.reusedAddresses[address] }", "return address == \"\" }"}},
-		tests:        []testName{nameProcessTest("TestCommands_IgnoreARemovedNodesEndpointUntilAnotherClusterRunsThere")},
+		tests:        []testName{nameSimulationTest("TestFormerAddress_IsForgottenOnceAnotherClusterRunsThere")},
 	},
 	{
 		name:         "refusing_endpoints_not_counted",

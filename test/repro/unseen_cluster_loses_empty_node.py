@@ -1,7 +1,7 @@
 """A node never answers with the data of another cluster.
 
 Two clusters have one name. The second takes over the address and the path of node 3 of the first, which is down meanwhile.
-That node's disk is replaced while the second cluster is down and the first runs.
+That node's disk is replaced and its machine reboots while the second cluster is down and the first runs.
 Expected: the node does not answer with the first cluster's balance. --control gives the second cluster another name.
 """
 import shutil
@@ -21,6 +21,7 @@ def main():
         second.create_cluster(replica_count=3)
         second.kill_nodes(second.node_ids)
         shutil.rmtree(second.get_path(3))
+        second.remove_markers([3])
         first.start_nodes([1, 2])
         second.start_node(3)
         value = poll_until(lambda: second.read_counter([3], "balance", 1), 20)

@@ -38,20 +38,26 @@ func CheckReplacement(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStat
 	return fmt.Errorf(`%s. Restart the node with its store, or run "onelog node replace %d" to rebuild it in this directory`, cause, descriptor.Id)
 }
 
+// hasMetOtherCluster reports whether the node's status comes from another cluster's store, or from a directory that has replaced one.
+func (n *nodeState) hasMetOtherCluster(topology *nodev1.Topology) bool {
+	return n.hasForeignStatus || topology.CheckPreviousCluster(n.descriptor, n.status.GetNode().GetPreviousClusterId()) != nil
+}
+
 // mayRebuild reports whether the node's directory is empty or damaged, and may replace its store now.
-func (n *nodeState) mayRebuild(now time.Time) bool {
+func (n *nodeState) mayRebuild(topology *nodev1.Topology, now time.Time) bool {
 	isGivenUp := n.descriptor.State != nodev1.NodeDescriptor_STATE_ACTIVE && n.status.GetClusterId() == 0
-	return NeedsRebuild(n.status) && CheckReplacement(n.descriptor, n.status) == nil && (!isGivenUp || now.Sub(n.reachableSince) >= reclaimDelay)
+	return NeedsRebuild(n.status) && CheckReplacement(n.descriptor, n.status) == nil && !n.hasMetOtherCluster(topology) &&
+		(!isGivenUp || now.Sub(n.reachableSince) >= reclaimDelay)
 }
 
 // recordEvidence updates in next, a copy of the node's descriptor, what CheckReplacement and a returned store read.
-func (n *nodeState) recordEvidence(next *nodev1.NodeDescriptor) {
+func (n *nodeState) recordEvidence(topology *nodev1.Topology, next *nodev1.NodeDescriptor) {
 	switch {
-	case n.hasForeignStatus:
+	case n.hasMetOtherCluster(topology):
 		next.IsAddressReused = true
 	// An old copy is active until a peer rejects it, but never ready.
 	case n.isCurrent && n.isActive() && n.status.Ready:
-		next.IsAddressReused, next.HasReturnedStore = false, false
+		next.IsAddressReused, next.HasReturnedStore, next.PreviousClusterId = false, false, 0
 		delete(next.FormerPositions, next.StoreId)
 		if location := n.status.Node.Location; location != "" {
 			next.Location = location

@@ -50,7 +50,7 @@ func AdoptReturnedStores(topology *nodev1.Topology, statuses map[uint32]*nodev1.
 // adoptStore records the store that a node reports in next, a copy of its descriptor, if that store may be used or erased.
 func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor, now time.Time) {
 	isNewStore, reported := NeedsRebuild(node.status), node.status.GetNode()
-	if !node.isCurrent || isNewStore && !node.mayRebuild(now) || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
+	if !node.isCurrent || isNewStore && !node.mayRebuild(p.plan.Topology, now) || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
 		return
 	}
 	switch {

@@ -245,8 +245,11 @@ type NodeDescriptor struct {
 	HasReturnedStore bool `protobuf:"varint,11,opt,name=has_returned_store,json=hasReturnedStore,proto3" json:"has_returned_store,omitempty"`
 	// By store ID, a position that the log had reached before the store was replaced.
 	FormerPositions map[uint64]*LogPosition `protobuf:"bytes,12,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the status of a node without an identity: the cluster of the last store at its peer address, or 0 after a reboot.
+	// In a topology: the value that an operator's command has accepted, until the node is ready.
+	PreviousClusterId uint64 `protobuf:"fixed64,13,opt,name=previous_cluster_id,json=previousClusterId,proto3" json:"previous_cluster_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeDescriptor) Reset() {
@@ -361,6 +364,13 @@ func (x *NodeDescriptor) GetFormerPositions() map[uint64]*LogPosition {
 		return x.FormerPositions
 	}
 	return nil
+}
+
+func (x *NodeDescriptor) GetPreviousClusterId() uint64 {
+	if x != nil {
+		return x.PreviousClusterId
+	}
+	return 0
 }
 
 // LogPosition is a durable position of a store's log.
@@ -3602,7 +3612,7 @@ var File_onelog_node_v1_node_proto protoreflect.FileDescriptor
 const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x19onelog/node/v1/node.proto\x12\x0eonelog.node.v1\"\a\n" +
-	"\x05Empty\"\x98\x05\n" +
+	"\x05Empty\"\xc8\x05\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -3616,7 +3626,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x11is_address_reused\x18\n" +
 	" \x01(\bR\x0fisAddressReused\x12,\n" +
 	"\x12has_returned_store\x18\v \x01(\bR\x10hasReturnedStore\x12^\n" +
-	"\x10former_positions\x18\f \x03(\v23.onelog.node.v1.NodeDescriptor.FormerPositionsEntryR\x0fformerPositions\x1a_\n" +
+	"\x10former_positions\x18\f \x03(\v23.onelog.node.v1.NodeDescriptor.FormerPositionsEntryR\x0fformerPositions\x12.\n" +
+	"\x13previous_cluster_id\x18\r \x01(\x06R\x11previousClusterId\x1a_\n" +
 	"\x14FormerPositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.onelog.node.v1.LogPositionR\x05value:\x028\x01\"=\n" +

@@ -52,6 +52,7 @@ func (m *NodeDescriptor) CloneVT() *NodeDescriptor {
 	r.Location = m.Location
 	r.IsAddressReused = m.IsAddressReused
 	r.HasReturnedStore = m.HasReturnedStore
+	r.PreviousClusterId = m.PreviousClusterId
 	if rhs := m.FormerStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1163,6 +1164,9 @@ func (this *NodeDescriptor) EqualVT(that *NodeDescriptor) bool {
 				return false
 			}
 		}
+	}
+	if this.PreviousClusterId != that.PreviousClusterId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2751,6 +2755,12 @@ func (m *NodeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreviousClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousClusterId))
+		i--
+		dAtA[i] = 0x69
 	}
 	if len(m.FormerPositions) > 0 {
 		for k := range m.FormerPositions {
@@ -5842,6 +5852,9 @@ func (m *NodeDescriptor) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.PreviousClusterId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7472,6 +7485,16 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerPositions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousClusterId", wireType)
+			}
+			m.PreviousClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15196,6 +15219,16 @@ func (m *NodeDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FormerPositions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousClusterId", wireType)
+			}
+			m.PreviousClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// These scenarios start the workload last, so that the monitor sees nothing of the other cluster.
+
+// restartEmpty replaces the disk without a reboot.
+func (n *simNode) restartEmpty() {
+	n.simulation.monitor.allowDamage(n)
+	n.restoreDirectory(simdisk.New(uint64(n.id)))
+	n.startProcess()
+}
+
+// createOtherCluster makes machine the only node of a cluster with the same name.
+func (s *simulation) createOtherCluster(machine *simNode) {
+	machine.restartEmpty()
+	_, err := cluster.Initialize(s.newAdminContext(), cluster.InitOptions{
+		Addresses: []string{machine.getClientAddress()}, ShardCount: 1, ReplicaCount: 1, Dial: s.adminDialer.Dial,
+	})
+	require.NoError(s.t, err)
+}
+
+func (s *simulation) waitForTopology(description string, isExpected func(*nodev1.Topology) bool) (topology *nodev1.Topology) {
+	s.waitUntil(rejoinLimit, description, func() (err error) {
+		if topology, err = s.nodes[0].getService().GetTopology(s.ctx, &nodev1.Empty{}); err == nil && !isExpected(topology) {
+			err = fmt.Errorf("the topology is %v", topology)
+		}
+		return err
+	})
+	return topology
+}
+
+func TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest(t *testing.T) {
+	runBubble(t, newOptions(), func(s *simulation) {
+		s.startNodes()
+		require.NoError(s.t, s.initializeCluster())
+		s.waitUntilHealthy()
+		machine := s.nodes[4]
+		storeID := machine.requireStatus().Node.StoreId
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.createOtherCluster(machine)
+		machine.restartEmpty()
+		s.startNodes()
+		time.Sleep(2 * unmountedDuration)
+		topology := s.waitForTopology("a reused address", func(topology *nodev1.Topology) bool { return topology.Nodes[4].IsAddressReused })
+		require.Equal(s.t, storeID, topology.Nodes[4].StoreId)
+
+		// The controller of an earlier release sends this request.
+		topology.Nodes[4].StoreId = machine.requireStatus().Node.StoreId
+		_, err := machine.getService().Join(s.ctx, &nodev1.JoinRequest{Topology: topology, NodeId: machine.id})
+		require.ErrorContains(s.t, err, "node replace 5")
+
+		require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+			return admin.AcceptReplacement(ctx, machine.id)
+		}))
+		s.waitUntilHealthy()
+		s.waitForTopology("the end of the acceptance", func(topology *nodev1.Topology) bool { return topology.Nodes[4].PreviousClusterId == 0 })
+		storeID = machine.requireStatus().Node.StoreId
+		machine.restartEmpty()
+		machine.waitUntilRebuilt(storeID)
+		s.startWorkload()
+	})
+}
+
+func TestFormerAddress_IsForgottenOnceAnotherClusterRunsThere(t *testing.T) {
+	runBubble(t, newOptions(), func(s *simulation) {
+		s.startNodes()
+		require.NoError(s.t, s.initializeCluster())
+		s.waitUntilHealthy()
+		moveNode := func(machine *simNode) {
+			require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+				return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: machine.id, ClientAddress: machine.getClientAddress()})
+			}))
+		}
+		machine := s.nodes[4]
+		machine.crashProcess(simdisk.ProcessCrash)
+		moved := s.startCopy(machine, false)
+		moveNode(moved)
+		isFormer := func(topology *nodev1.Topology) bool {
+			return slices.Contains(topology.FormerAddresses, machine.getClientAddress())
+		}
+		s.waitForTopology("a former address", isFormer)
+		s.createOtherCluster(machine)
+		s.waitForTopology("no former address", func(topology *nodev1.Topology) bool { return !isFormer(topology) })
+
+		moved.crashProcess(simdisk.ProcessCrash)
+		machine.restartEmpty()
+		moveNode(machine)
+		s.waitUntilHealthy()
+		s.startWorkload()
+	})
+}
