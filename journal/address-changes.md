@@ -6,9 +6,10 @@ An independent check by a model found these on real processes. None lost a write
 |---|---|---|
 | Two nodes that had exchanged addresses could not be corrected | Each change was refused because the other node had that address | The other node gets the vacated addresses |
 | A node reloaded a certificate for another host, and failed every new handshake | Only a start checked the host | Each reload checks it |
-| After all nodes, or a cluster's only node, restarted at new addresses, every `node set-address` failed | The change needs the metadata group, which needs the change | [`node relocate`](#a-new-cluster-id) |
+| After all nodes, or a cluster's only node, restarted at new addresses, every `node set-address` failed | The change needs the metadata group, which needs the change | Open |
 
 The tests are `TestSetAddress_ReadmitsNodesThatExchangedAddresses` and `TestReloadFiles_KeepsTheCertificateThatCoversTheAdvertisedHost`.
+`test/repro/all_nodes_change_address.py` shows the open case.
 
 ## What failed: announcing addresses without a leader
 
@@ -26,28 +27,19 @@ No case could therefore be kept, and the announcement was removed with its call.
 
 A safe version needs the operator's statement that the originals are gone, and a fence or a new cluster ID in case they are not, as `recover` has. That is a new command.
 
-## A new cluster ID
+## What failed: a new cluster ID
 
-`onelog node relocate` is that command. It takes the addresses of all nodes, and gives each node these addresses and one new, random cluster ID.
+`0ba9fe0` built that command, `node relocate`. It took the addresses of all nodes, and gave each these addresses and one new, random cluster ID. It changed no log, vote or membership, and copies
+whose originals were silent became another cluster. An independent check by a model still lost data with it in three ways, on real processes:
 
-**Safety.** The command changes no log, vote or membership, so Raft sees a restart of each node. Peers, calls and clients all compare the cluster ID, and a store has one ID at a time.
-
-| Case | Why no answer is wrong |
+| How it showed | Cause |
 |---|---|
-| The nodes are copies, and the originals were silent | The two have different IDs, as after a restore. Neither reaches the other, and a client of the originals refuses the copies |
-| Some nodes are old copies | Every node must be named, and the command [compares their sightings](relocation-merges-histories.md) first. `--lost-nodes` waives that for nodes that the operator gives up, as a majority of rolled-back disks without a witness is undetectable anyway |
-| The command is interrupted, or runs twice at once | Nodes with different IDs are partitioned, and at most one side has a shard's majority. A repeat [merges only stores that were prepared together](relocation-merges-histories.md), and draws another ID |
-| A node crashes between its two files | The request is stored first, and every start completes it |
-| The stored plan still has the previous ID and addresses | Every read of the plan first commits the local ones, so no controller acts on the originals |
+| Three nodes that `recover` had declared lost served old data and acknowledged writes for good, although they were fully connected | They kept the previous ID, and a fence is exchanged only within one ID |
+| Readmitting an omitted node with a second call condemned four serving nodes, and `recover` then lost their writes | The command took two IDs for the remainder of an interrupted call, but that node had run with the originals |
+| A repeated `import` started over, and replaced acknowledged writes | Its checkpoint is named after the cluster ID |
 
-| Rejected option | Reason |
-|---|---|
-| Keep the ID, and fence the originals | They have the same store IDs as the moved nodes, and may reach none of them. That is the first wrong answer again |
-| Let `set-address` do it once every node has been named | The command for a routine move would then change the cluster ID, and stop all clients |
-| Edit the directories of stopped nodes | Nothing could check that all nodes take part, that they get one ID, or that the originals have stopped |
+FIXHASH fixed the first two. It refused to omit a majority, carried earlier fences across the change, prepared every node durably before any changed, and compared the nodes' sightings first.
+Its simulations passed, and each rule had a mutation that they detected.
 
-No format version gates it. Every node must have the call before any is changed, and the resulting files are those of any cluster.
-
-**Cost.** Clients must restart, and earlier backups serve `restore` but not `recover --backup`. `set-address` still fails in this state, and its error names the new command.
-
-The `TestRelocation_` simulations keep both wrong answers of the first attempt as cases, and cut the power at each step. `TestRelocate_ReadmitsNodesThatHaveAllMoved` runs the command on real processes.
+The wrong guess was that only peers and clients depend on the cluster ID. Fences, checkpoints and backups do too, and the third find showed that the list was not complete.
+The command only ends an outage that has a remedy, so both commits were reverted. No release had it.

@@ -43,7 +43,6 @@ It was listed as a loss without a failed disk, but no system that rebuilds repla
 
 What can be required is that no old value is served and that nothing is lost while every volume exists. Both hold, because a store is erased only after every shard has committed its removal, and a removed replica is revoked.
 `TestExchangedVolumes_LoseNoWriteWhileAllAreKept` replaces the script: the first volumes refuse requests, and the new ones then serve every write without a command.
-Three runs of five real processes did the same with the new volumes kept, two of them also with three and four of the first volumes. Every read in between was refused, and the last returned all 60 increments.
 
 A simulation that was not kept gave each of three nodes two volumes, and exchanged random subsets twelve times under the checked workload. In 132 schedules it found no wrong answer, and no state from which no choice of volumes served again.
 The choice with which the cluster had last served was not always that one, because shards had moved on meanwhile. `status` lists the voters that are on other volumes.

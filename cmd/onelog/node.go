@@ -58,7 +58,7 @@ interrupting a command only stops its progress output, and repeating it resumes 
 	for _, subcommand := range []*cobra.Command{add, drain} {
 		subcommand.Flags().BoolVar(&noWait, "no-wait", false, "return once the change is accepted")
 	}
-	command.AddCommand(add, drain, newRelocateCommand(flags), &cobra.Command{
+	command.AddCommand(add, drain, &cobra.Command{
 		Use:   "remove ID...",
 		Short: "Drain nodes, running or not, and delete them from the cluster",
 		Args:  cobra.MinimumNArgs(1),

@@ -42,24 +42,3 @@ func TestSetAddress_ReadmitsNodesThatExchangedAddresses(t *testing.T) {
 	c.RequireSuccess("node", "set-address", "4", nodes[1].ClientAddress)
 	require.Equal(t, nodes[0].ClientAddress, c.WaitHealthy().Nodes[4].ClientAddress)
 }
-
-func TestRelocate_ReadmitsNodesThatHaveAllMoved(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 2})
-	c.RequireSuccess("put", "key", "value")
-	previousID, nodes := c.WaitHealthy().ClusterID, c.GetNodes()
-	for _, node := range nodes {
-		require.NoError(t, c.Kill(node.ID))
-	}
-	for index, node := range nodes {
-		next := nodes[(index+1)%len(nodes)]
-		startAtAddresses(t, c, node, [3]string{next.ClientAddress, next.HTTPAddress, next.PeerAddress})
-	}
-	arguments := append([]string{"node", "relocate"}, c.Endpoints...)
-	c.RequireFailure("nothing was changed", arguments...)
-	c.RequireSuccess(append(arguments, "--accept-new-cluster-id")...)
-	status := c.WaitHealthy()
-	require.NotEqual(t, previousID, status.ClusterID)
-	require.Equal(t, nodes[1].ClientAddress, status.Nodes[0].ClientAddress)
-	require.Contains(t, c.RequireSuccess("get", "key"), "value")
-}

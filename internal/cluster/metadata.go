@@ -64,23 +64,9 @@ func (m metadata) compareAndSet(ctx context.Context, key string, value []byte, e
 	})
 }
 
-// loadPlan is readPlan, except that it first commits a relocation that the plan lacks.
-// The previous plan leads to the previous addresses, where the originals of these nodes may run.
-func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, error) {
-	stored, err := m.readPlan(ctx, cached)
-	local := m.node.LoadTopology()
-	if err != nil || local == nil || local.ClusterId == stored.plan.Topology.ClusterId {
-		return stored, err
-	}
-	plan := stored.plan.CloneVT()
-	plan.Topology.Relocate(local.ClusterId, local.Nodes)
-	plan.Topology.Version++
-	return m.storePlan(ctx, plan, stored.version)
-}
-
-// readPlan reads the plan linearizably, and returns cached if that is current.
+// loadPlan reads the plan linearizably, and returns cached if that is current.
 // A new metadata group gets its plan from the local topology.
-func (m metadata) readPlan(ctx context.Context, cached storedPlan) (storedPlan, error) {
+func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, error) {
 	record, err := m.getRecord(ctx, planKey)
 	switch {
 	case err != nil:

@@ -160,7 +160,6 @@ func serveNode(ctx context.Context, config Config, local *node.Node, clientListe
 	controller := cluster.NewController(config.Cluster)
 	grpcServer := api.NewGRPCServer(tlsConfig)
 	nodev1.RegisterNodeServer(grpcServer, local.GetService())
-	nodev1.RegisterRelocationServer(grpcServer, local.GetRelocationService())
 	controller.RegisterAdmin(grpcServer)
 	administrative := http.NewServeMux()
 	if config.NewAdministrativeHandlers != nil {

@@ -36,7 +36,7 @@ func (n *Node) checkAddress() error {
 	if n.isAddressConfirmed.Load() || n.isAddressOwn.Load() || own == nil || (own.ClientAddress == n.config.ClientAddress && !n.isAddressTaken.Load()) {
 		return nil
 	}
-	return fmt.Errorf(`the data directory belongs to node %d at %s, but this process is not at that address: it is a copy, or needs "onelog node set-address" ("onelog node relocate" if most nodes have moved)`,
+	return fmt.Errorf(`the data directory belongs to node %d at %s, but this process is not at that address: it is a copy, or needs "onelog node set-address"`,
 		own.Id, own.ClientAddress)
 }
 

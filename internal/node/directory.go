@@ -28,10 +28,6 @@ const (
 	discardName = "discard"
 	// preparedJoinName holds the request of PrepareJoin until the store first runs.
 	preparedJoinName = "join"
-	// relocationName holds the request of Relocate until the identity and the topology have it.
-	relocationName = "relocation"
-	// preparedRelocationsName holds the cluster IDs of PrepareRelocation.
-	preparedRelocationsName = "prepared-relocations"
 
 	// lostAndFoundName belongs to the file system of a subdirectory that is a volume.
 	lostAndFoundName = "lost+found"
@@ -114,7 +110,7 @@ func (d directory) eraseStore() error {
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
 		return err
 	}
-	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix, damagedName, formerNodesName, preparedRelocationsName); err != nil {
+	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix, damagedName, formerNodesName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)

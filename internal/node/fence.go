@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -158,7 +157,7 @@ func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	case err != nil:
 		return err
 	case status.ClusterId != s.identity.ClusterId || status.TopologyVersion == 0:
-		return errors.Join(fmt.Errorf("the node at %s has no topology of cluster %016x", descriptor.ClientAddress, s.identity.ClusterId), s.exchangeFence(ctx, peer, status))
+		return fmt.Errorf("the node at %s has no topology of cluster %016x", descriptor.ClientAddress, s.identity.ClusterId)
 	}
 	own := s.node.LoadTopology()
 	if status.State == nodev1.NodeStatus_STATE_ACTIVE && status.TopologyVersion < own.Version && own.FencesStore(status.Node.GetId(), status.Node.GetStoreId()) {

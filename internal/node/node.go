@@ -131,13 +131,10 @@ func (n *Node) runDirectory(ctx context.Context) error {
 	if identity == nil {
 		n.topology.Store(nil)
 		identity = &nodev1.Identity{StoreId: rand.Uint64() | 1}
-	} else if err = n.directory.applyRelocation(identity); err == nil {
+	} else {
 		err = n.runStore(ctx, identity)
 	}
 	switch {
-	case errors.Is(err, errRelocated):
-		n.detachedTopology.Store(nil)
-		return nil
 	case errors.Is(err, disk.ErrCorrupt):
 		n.config.Logger.Error("the store is damaged, and will be rebuilt from its peers", "error", err)
 		if !errors.Is(err, errEmptySubdirectory) && n.directory.checkDamage() == nil {

@@ -29,46 +29,6 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
 	},
 	{
-		name:         "relocation_keeps_cluster_id",
-		replacements: []replacement{{"internal/cluster/relocation.go", "rand.Uint64()|1", "topology.ClusterId|rand.Uint64()&0"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_SeparatesCopiesFromOriginalsThatWereUnreachable")},
-	},
-	{
-		name:         "relocation_omits_witness",
-		replacements: []replacement{{"internal/cluster/relocation.go", "if !slices.Contains(nodeIDs, descriptor.Id) {", "if descriptor.Id == 0 {"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_ActivatesNoOldCopiesOfAMajority")},
-	},
-	{
-		name:         "relocation_ignores_sightings",
-		replacements: []replacement{{"internal/cluster/relocation.go", "seen != nil {", "seen != nil && index < 0 {"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_ActivatesNoOldCopiesOfAMajority")},
-	},
-	{
-		name:         "relocation_merges_histories",
-		replacements: []replacement{{"internal/cluster/relocation.go", "if clusterID != otherID &&", "if clusterID == 0 &&"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_MergesNoStoreThatItHasNotPrepared")},
-	},
-	{
-		name:         "relocation_omits_majority",
-		replacements: []replacement{{"internal/cluster/relocation.go", "if 2*listedCount <= voterCount {", "if listedCount > voterCount {"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_LeavesNoMajorityWithThePreviousID")},
-	},
-	{
-		name:         "relocation_starts_with_copies",
-		replacements: []replacement{{"internal/cluster/relocation.go", ".GetClientAddress() == reported.ClientAddress", ".GetClientAddress() != reported.ClientAddress"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_ActivatesNoCopyBeforeTheUnmovedNodes")},
-	},
-	{
-		name:         "relocation_drops_fence",
-		replacements: []replacement{{"proto/onelog/node/v1/relocation.go", "return clusterID != 0 &&", "return clusterID == 0 &&"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_KeepsTheFenceOfAnEarlierRecovery")},
-	},
-	{
-		name:         "lost_store_ignores_relocated_fence",
-		replacements: []replacement{{"internal/node/relocation.go", "case other.FencesAcrossRelocation(own.ClusterId,", "case other.FencesAcrossRelocation(0,"}},
-		tests:        []testName{nameSimulationTest("TestRelocation_FencesLostStoresThatReachARelocatedNodeBeforeTheyServe")},
-	},
-	{
 		name:         "snapshot_overwrites_diverged_replica",
 		replacements: []replacement{{"internal/node/replace.go", "hosted.DetectSnapshotDivergence(state)", "false"}},
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},

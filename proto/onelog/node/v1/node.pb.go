@@ -526,10 +526,8 @@ type Topology struct {
 	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	// The latest client addresses that removed or moved nodes have left, and at which no other cluster has answered.
 	FormerAddresses []string `protobuf:"bytes,70,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	// Maps each of lost_store_ids that was declared lost before a relocation to the cluster ID that it has kept.
-	LostStoreClusterIds map[uint64]uint64 `protobuf:"bytes,71,rep,name=lost_store_cluster_ids,json=lostStoreClusterIds,proto3" json:"lost_store_cluster_ids,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -656,13 +654,6 @@ func (x *Topology) GetLostAddresses() []string {
 func (x *Topology) GetFormerAddresses() []string {
 	if x != nil {
 		return x.FormerAddresses
-	}
-	return nil
-}
-
-func (x *Topology) GetLostStoreClusterIds() map[uint64]uint64 {
-	if x != nil {
-		return x.LostStoreClusterIds
 	}
 	return nil
 }
@@ -3489,7 +3480,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3492,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3542,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3554,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3635,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\x9c\x06\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xec\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3662,11 +3653,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
 	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\x12)\n" +
-	"\x10former_addresses\x18F \x03(\tR\x0fformerAddresses\x12f\n" +
-	"\x16lost_store_cluster_ids\x18G \x03(\v21.onelog.node.v1.Topology.LostStoreClusterIdsEntryR\x13lostStoreClusterIds\x1aF\n" +
-	"\x18LostStoreClusterIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b=\x10>\"\x87\x01\n" +
+	"\x10former_addresses\x18F \x03(\tR\x0fformerAddressesJ\x04\b=\x10>\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
@@ -3994,7 +3981,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4040,11 +4027,10 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*GetChecksumRequest)(nil),          // 41: onelog.node.v1.GetChecksumRequest
 	(*Checksum)(nil),                    // 42: onelog.node.v1.Checksum
 	nil,                                 // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 44: onelog.node.v1.Topology.LostStoreClusterIdsEntry
-	nil,                                 // 45: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 46: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	(*RepairPage_Entry)(nil),            // 47: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 48: onelog.node.v1.RepairPage.Gap
+	nil,                                 // 44: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 45: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage_Entry)(nil),            // 46: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 47: onelog.node.v1.RepairPage.Gap
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -4053,87 +4039,86 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	6,  // 3: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	9,  // 4: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	8,  // 5: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	44, // 6: onelog.node.v1.Topology.lost_store_cluster_ids:type_name -> onelog.node.v1.Topology.LostStoreClusterIdsEntry
-	10, // 7: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	12, // 8: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	11, // 9: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	17, // 10: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	16, // 11: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	16, // 12: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	14, // 13: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	15, // 14: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	11, // 15: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 16: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 17: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	20, // 18: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	45, // 19: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	22, // 20: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	4,  // 21: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
-	5,  // 22: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	7,  // 23: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 24: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	11, // 25: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	46, // 26: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	30, // 27: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	7,  // 28: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	30, // 29: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 30: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	30, // 31: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	37, // 32: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	13, // 33: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	47, // 34: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	48, // 35: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	34, // 36: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	13, // 37: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	5,  // 38: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	31, // 39: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	19, // 40: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	23, // 41: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	23, // 42: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	7,  // 43: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 44: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	24, // 45: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	25, // 46: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	26, // 47: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	27, // 48: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	28, // 49: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	29, // 50: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	32, // 51: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	32, // 52: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	40, // 53: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	36, // 54: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	36, // 55: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	36, // 56: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	33, // 57: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	33, // 58: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	41, // 59: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 60: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	21, // 61: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 62: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 63: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 64: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	7,  // 65: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	11, // 66: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 67: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 68: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 69: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 70: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 71: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 72: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 73: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	35, // 74: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	40, // 75: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	38, // 76: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	39, // 77: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	40, // 78: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	42, // 79: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	42, // 80: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 81: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	61, // [61:82] is the sub-list for method output_type
-	40, // [40:61] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	10, // 6: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	12, // 7: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	11, // 8: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	17, // 9: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	16, // 10: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	16, // 11: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	14, // 12: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	15, // 13: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	11, // 14: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 15: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 16: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	20, // 17: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	44, // 18: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	22, // 19: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	4,  // 20: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
+	5,  // 21: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	7,  // 22: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 23: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	11, // 24: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	45, // 25: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	30, // 26: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	7,  // 27: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	30, // 28: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 29: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	30, // 30: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	37, // 31: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	13, // 32: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	46, // 33: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	47, // 34: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	34, // 35: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	13, // 36: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	5,  // 37: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	31, // 38: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	19, // 39: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	23, // 40: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	23, // 41: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	7,  // 42: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 43: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	24, // 44: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	25, // 45: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	26, // 46: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	27, // 47: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	28, // 48: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	29, // 49: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	32, // 50: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	32, // 51: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	40, // 52: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	36, // 53: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	36, // 54: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	36, // 55: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	33, // 56: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	33, // 57: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	41, // 58: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 59: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	21, // 60: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 61: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 62: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 63: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	7,  // 64: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	11, // 65: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 66: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 67: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 68: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 69: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 70: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 71: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 72: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	35, // 73: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	40, // 74: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	38, // 75: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	39, // 76: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	40, // 77: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	42, // 78: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	42, // 79: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 80: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	60, // [60:81] is the sub-list for method output_type
+	39, // [39:60] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4147,7 +4132,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -167,13 +167,6 @@ func (m *Topology) CloneVT() *Topology {
 		copy(tmpContainer, rhs)
 		r.FormerAddresses = tmpContainer
 	}
-	if rhs := m.LostStoreClusterIds; rhs != nil {
-		tmpContainer := make(map[uint64]uint64, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v
-		}
-		r.LostStoreClusterIds = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1338,18 +1331,6 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	}
 	for i, vx := range this.FormerAddresses {
 		vy := that.FormerAddresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.LostStoreClusterIds) != len(that.LostStoreClusterIds) {
-		return false
-	}
-	for i, vx := range this.LostStoreClusterIds {
-		vy, ok := that.LostStoreClusterIds[i]
-		if !ok {
-			return false
-		}
 		if vx != vy {
 			return false
 		}
@@ -3017,25 +2998,6 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.LostStoreClusterIds) > 0 {
-		for k := range m.LostStoreClusterIds {
-			v := m.LostStoreClusterIds[k]
-			baseI := i
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(v))
-			i--
-			dAtA[i] = 0x11
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(k))
-			i--
-			dAtA[i] = 0x9
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xba
-		}
 	}
 	if len(m.FormerAddresses) > 0 {
 		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -5966,14 +5928,6 @@ func (m *Topology) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.LostStoreClusterIds) > 0 {
-		for k, v := range m.LostStoreClusterIds {
-			_ = k
-			_ = v
-			mapEntrySize := 1 + 8 + 1 + 8
-			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8202,87 +8156,6 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 71:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostStoreClusterIds", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.LostStoreClusterIds == nil {
-				m.LostStoreClusterIds = make(map[uint64]uint64)
-			}
-			var mapkey uint64
-			var mapvalue uint64
-			for iNdEx < postIndex {
-				entryPreIndex := iNdEx
-				var wire uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					wire |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				fieldNum := int32(wire >> 3)
-				if fieldNum == 1 {
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					mapkey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-				} else if fieldNum == 2 {
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					mapvalue = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-				} else {
-					iNdEx = entryPreIndex
-					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-					if err != nil {
-						return err
-					}
-					if (skippy < 0) || (iNdEx+skippy) < 0 {
-						return protohelpers.ErrInvalidLength
-					}
-					if (iNdEx + skippy) > postIndex {
-						return io.ErrUnexpectedEOF
-					}
-					iNdEx += skippy
-				}
-			}
-			m.LostStoreClusterIds[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15948,87 +15821,6 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.FormerAddresses = append(m.FormerAddresses, stringValue)
-			iNdEx = postIndex
-		case 71:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostStoreClusterIds", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.LostStoreClusterIds == nil {
-				m.LostStoreClusterIds = make(map[uint64]uint64)
-			}
-			var mapkey uint64
-			var mapvalue uint64
-			for iNdEx < postIndex {
-				entryPreIndex := iNdEx
-				var wire uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					wire |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				fieldNum := int32(wire >> 3)
-				if fieldNum == 1 {
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					mapkey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-				} else if fieldNum == 2 {
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					mapvalue = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-				} else {
-					iNdEx = entryPreIndex
-					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-					if err != nil {
-						return err
-					}
-					if (skippy < 0) || (iNdEx+skippy) < 0 {
-						return protohelpers.ErrInvalidLength
-					}
-					if (iNdEx + skippy) > postIndex {
-						return io.ErrUnexpectedEOF
-					}
-					iNdEx += skippy
-				}
-			}
-			m.LostStoreClusterIds[mapkey] = mapvalue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
