@@ -38,7 +38,7 @@ whose originals were silent became another cluster. An independent check by a mo
 | Readmitting an omitted node with a second call condemned four serving nodes, and `recover` then lost their writes | The command took two IDs for the remainder of an interrupted call, but that node had run with the originals |
 | A repeated `import` started over, and replaced acknowledged writes | Its checkpoint is named after the cluster ID |
 
-FIXHASH fixed the first two. It refused to omit a majority, carried earlier fences across the change, prepared every node durably before any changed, and compared the nodes' sightings first.
+`9dae2ea` fixed the first two. It refused to omit a majority, carried earlier fences across the change, prepared every node durably before any changed, and compared the nodes' sightings first.
 Its simulations passed, and each rule had a mutation that they detected.
 
 The wrong guess was that only peers and clients depend on the cluster ID. Fences, checkpoints and backups do too, and the third find showed that the list was not complete.

@@ -19,11 +19,11 @@ beside one good endpoint then stopped the client. [A refused certificate](refusi
 
 ## What remains
 
-A cluster that lists the other's addresses gets their votes while they are silent, and one that has left them is not opposed by them, unless its controller has met the other cluster there. So the cluster ID is still the only complete check.
+A cluster that lists the other's addresses gets their votes while they are silent, unless its controller has met the other cluster there. So the cluster ID is still the only complete check.
 
 ## Cost
 
-Endpoints that are not the nodes' registered addresses, such as load balancers and empty nodes, count only while they answer. If half of the endpoints are such and are down,
+Endpoints that are not the nodes' registered addresses, such as load balancers, removed nodes and empty ones, count only while they answer. If half of the endpoints are such and are down,
 a new client waits, unless it has the cluster ID. A running client is not affected.
 
 ## Tests
@@ -52,11 +52,9 @@ The tests are `TestCheckMajority_LetsEmptyNodesYieldOnlyATie` and `TestCommands_
 
 ## Removed nodes
 
-An independent check by a model was refused with two endpoints, of which one was a removed node that had stopped. An application that still listed its first nodes could not start once half of them were replaced.
-The topology had forgotten those addresses, so they looked like those of another cluster.
+A new client is still refused once half of its endpoints are removed nodes. `2eb2802` kept the last 64 vacated addresses in the topology, counted them for neither side, and polled them so as to forget
+one at which another cluster answers. An independent check by a model then stopped a cluster that had removed two of its three nodes, and created another on those machines. While the new one stalled and the old one ran,
+the repeat of a payment was applied in the old one, with one of three endpoints. The wrong guess was that a cluster which has met nobody at an address knows that nobody is there.
 
-It now keeps the last 64 addresses that `node remove` or `node set-address` has vacated, and they count for neither side. That alone would bring back the stray endpoint
-whenever a second cluster takes over such addresses. So the controller polls them every 3 s, and forgets one at which another cluster answers. A node whose address was already reused leaves no entry.
-
-Accepting only a tie with removed nodes needs no polls, and was not taken because three replaced nodes of five would still be refused. The cost is up to 64 connection attempts per poll, from one node.
-The test is `TestCommands_IgnoreARemovedNodesEndpointUntilAnotherClusterRunsThere`.
+The commit was reverted, and no rule can replace it. A client sees one answer and two silent former addresses both in that case and when the two machines are simply off, so it must refuse both or accept both.
+A refused connection does not tell them apart either, because the new cluster may be restarting. The cluster ID does.

@@ -102,7 +102,6 @@ func (s *adminService) editPlan(ctx context.Context, nodeCount int, inspect func
 		if plan.EqualVT(stored.plan) {
 			return plan, nil
 		}
-		recordFormerAddresses(stored.plan.Topology, plan.Topology)
 		plan.Topology.Version++
 		if _, err = s.metadata.storePlan(ctx, plan, stored.version); err == nil {
 			s.requestRound()

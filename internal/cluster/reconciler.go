@@ -54,9 +54,6 @@ type reconciler struct {
 	scopes map[uint32]actionScope
 	// changeCounts holds each node's count of membership changes at its last poll.
 	changeCounts map[uint32]uint64
-	// reusedAddresses collects reuseReports until the next update of the plan.
-	reusedAddresses map[string]bool
-	reuseReports    chan string
 }
 
 type actionScope struct {
@@ -75,9 +72,6 @@ func newReconciler(controller *Controller, connections *Connections, tasks *sync
 		actionResults: make(chan actionResult),
 		scopes:        make(map[uint32]actionScope),
 		changeCounts:  make(map[uint32]uint64),
-
-		reusedAddresses: make(map[string]bool),
-		reuseReports:    make(chan string),
 	}
 }
 
@@ -88,13 +82,10 @@ func (r *reconciler) runRounds(ctx context.Context) {
 		round            uint64
 		awaitedCount     int
 	)
-	r.tasks.Go(func() { r.pollFormerAddresses(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case address := <-r.reuseReports:
-			r.reusedAddresses[address] = true
 		case <-r.roundRequests:
 			if r.planner.RequestFullPoll(); update == nil {
 				nextRound = time.After(0)
@@ -186,7 +177,7 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	if err := r.planner.CheckPlanIsCurrent(); err != nil {
 		return err
 	}
-	proposed := r.dropReusedAddresses(r.planner.ProposePlan(time.Now()))
+	proposed := r.planner.ProposePlan(time.Now())
 	if proposed = r.planner.RecordDowntimes(proposed, time.Now()); proposed == nil {
 		return nil
 	}

@@ -74,7 +74,7 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 		return nil, census, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
 	}
 	topology := topologies[newest]
-	census = discovery.Census{ClusterName: topology.ClusterName, ClusterID: topology.ClusterId, LostAddresses: slices.Concat(topology.LostAddresses, topology.FormerAddresses)}
+	census = discovery.Census{ClusterName: topology.ClusterName, ClusterID: topology.ClusterId, LostAddresses: topology.LostAddresses}
 	for index, endpoint := range endpoints {
 		if err := failures[index]; err == nil {
 			census.AnswerCount++
@@ -86,7 +86,7 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 		if !slices.Contains(topology.LostStoreIds, descriptor.StoreId) {
 			census.NodeAddresses = append(census.NodeAddresses, descriptor.ClientAddress)
 		} else {
-			census.LostAddresses = append(census.LostAddresses, descriptor.ClientAddress)
+			census.LostAddresses = append(slices.Clip(census.LostAddresses), descriptor.ClientAddress)
 		}
 		if descriptor.IsAddressReused {
 			census.ReusedAddresses = append(census.ReusedAddresses, descriptor.ClientAddress)

@@ -126,7 +126,7 @@ func (f Finder) checkMajority(ctx context.Context, census Census, routing *onelo
 		return nil
 	}
 	census.ClusterName, census.ClusterID = routing.ClusterName, routing.ClusterId
-	census.LostAddresses, census.ReusedAddresses = slices.Concat(routing.LostAddresses, routing.FormerAddresses), routing.ReusedAddresses
+	census.LostAddresses, census.ReusedAddresses = routing.LostAddresses, routing.ReusedAddresses
 	for _, node := range routing.Nodes {
 		census.NodeAddresses = append(census.NodeAddresses, node.ClientAddress)
 	}

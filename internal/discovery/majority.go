@@ -33,7 +33,7 @@ type Census struct {
 	SilentEndpoints []string
 	// EmptyNodes has the silent endpoints at which a node without a store runs.
 	EmptyNodes map[string]*EmptyNodeError
-	// These are client addresses, as in onelogv1.Routing. LostAddresses includes the former addresses.
+	// These are client addresses, as in onelogv1.Routing.
 	NodeAddresses, LostAddresses, ReusedAddresses []string
 	// lastRefusal is a configuration error of a silent endpoint, or nil.
 	lastRefusal error

@@ -77,7 +77,7 @@ func tracksImports(topology *nodev1.Topology) bool { return format.GetVersion(to
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	routing := &onelogv1.Routing{
 		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
-		TracksImports: tracksImports(topology), ChecksRetryDeadlines: format.GetVersion(topology) >= 3, FormerAddresses: topology.FormerAddresses,
+		TracksImports: tracksImports(topology), ChecksRetryDeadlines: format.GetVersion(topology) >= 3,
 	}
 	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
 	isLost := make(map[uint32]bool)

@@ -34,11 +34,6 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},
 	},
 	{
-		name:         "reused_former_address_kept",
-		replacements: []replacement{{"internal/cluster/former_addresses.go", "return r.reusedAddresses[address] }", "return address == \"\" }"}},
-		tests:        []testName{nameSimulationTest("TestFormerAddress_IsForgottenOnceAnotherClusterRunsThere")},
-	},
-	{
 		name:         "refusing_endpoints_not_counted",
 		replacements: []replacement{{"internal/discovery/majority.go", "rpc.IsMalformedAddressError(err) {", "rpc.IsMalformedAddressError(err) || retry.IsPermanent(err) {"}},
 		tests:        []testName{{"internal/discovery", "TestFindCluster_CountsEndpointsWithARefusedCertificateAgainstAStrayOne"}},

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,11 +10,8 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
-	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-// These scenarios start the workload last, so that the monitor sees nothing of the other cluster.
 
 // restartEmpty replaces the disk without a reboot.
 func (n *simNode) restartEmpty() {
@@ -43,6 +39,7 @@ func (s *simulation) waitForTopology(description string, isExpected func(*nodev1
 	return topology
 }
 
+// The workload starts last, so that the monitor sees nothing of the other cluster.
 func TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest(t *testing.T) {
 	runBubble(t, newOptions(), func(s *simulation) {
 		s.startNodes()
@@ -71,35 +68,6 @@ func TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest(t *testing.T) {
 		storeID = machine.requireStatus().Node.StoreId
 		machine.restartEmpty()
 		machine.waitUntilRebuilt(storeID)
-		s.startWorkload()
-	})
-}
-
-func TestFormerAddress_IsForgottenOnceAnotherClusterRunsThere(t *testing.T) {
-	runBubble(t, newOptions(), func(s *simulation) {
-		s.startNodes()
-		require.NoError(s.t, s.initializeCluster())
-		s.waitUntilHealthy()
-		moveNode := func(machine *simNode) {
-			require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-				return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: machine.id, ClientAddress: machine.getClientAddress()})
-			}))
-		}
-		machine := s.nodes[4]
-		machine.crashProcess(simdisk.ProcessCrash)
-		moved := s.startCopy(machine, false)
-		moveNode(moved)
-		isFormer := func(topology *nodev1.Topology) bool {
-			return slices.Contains(topology.FormerAddresses, machine.getClientAddress())
-		}
-		s.waitForTopology("a former address", isFormer)
-		s.createOtherCluster(machine)
-		s.waitForTopology("no former address", func(topology *nodev1.Topology) bool { return !isFormer(topology) })
-
-		moved.crashProcess(simdisk.ProcessCrash)
-		machine.restartEmpty()
-		moveNode(machine)
-		s.waitUntilHealthy()
 		s.startWorkload()
 	})
 }

@@ -2217,8 +2217,6 @@ type Routing struct {
 	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	// The client addresses in nodes or lost_addresses at which a node of another cluster has answered.
 	ReusedAddresses []string `protobuf:"bytes,30,rep,name=reused_addresses,json=reusedAddresses,proto3" json:"reused_addresses,omitempty"`
-	// The client addresses that removed or moved nodes have left, and at which no other cluster has answered.
-	FormerAddresses []string `protobuf:"bytes,31,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2333,13 +2331,6 @@ func (x *Routing) GetLostAddresses() []string {
 func (x *Routing) GetReusedAddresses() []string {
 	if x != nil {
 		return x.ReusedAddresses
-	}
-	return nil
-}
-
-func (x *Routing) GetFormerAddresses() []string {
-	if x != nil {
-		return x.FormerAddresses
 	}
 	return nil
 }
@@ -2596,7 +2587,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xff\x04\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xd4\x04\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2611,8 +2602,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x16checks_retry_deadlines\x18\n" +
 	" \x01(\bR\x14checksRetryDeadlines\x12%\n" +
 	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x12)\n" +
-	"\x10reused_addresses\x18\x1e \x03(\tR\x0freusedAddresses\x12)\n" +
-	"\x10former_addresses\x18\x1f \x03(\tR\x0fformerAddresses\x1a=\n" +
+	"\x10reused_addresses\x18\x1e \x03(\tR\x0freusedAddresses\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x1a\"\n" +

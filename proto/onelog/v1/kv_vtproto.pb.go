@@ -684,11 +684,6 @@ func (m *Routing) CloneVT() *Routing {
 		copy(tmpContainer, rhs)
 		r.ReusedAddresses = tmpContainer
 	}
-	if rhs := m.FormerAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.FormerAddresses = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1601,15 +1596,6 @@ func (this *Routing) EqualVT(that *Routing) bool {
 	}
 	for i, vx := range this.ReusedAddresses {
 		vy := that.ReusedAddresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.FormerAddresses) != len(that.FormerAddresses) {
-		return false
-	}
-	for i, vx := range this.FormerAddresses {
-		vy := that.FormerAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -3215,17 +3201,6 @@ func (m *Routing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FormerAddresses) > 0 {
-		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FormerAddresses[iNdEx])
-			copy(dAtA[i:], m.FormerAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xfa
-		}
-	}
 	if len(m.ReusedAddresses) > 0 {
 		for iNdEx := len(m.ReusedAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReusedAddresses[iNdEx])
@@ -4025,12 +4000,6 @@ func (m *Routing) SizeVT() (n int) {
 	}
 	if len(m.ReusedAddresses) > 0 {
 		for _, s := range m.ReusedAddresses {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.FormerAddresses) > 0 {
-		for _, s := range m.FormerAddresses {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8422,38 +8391,6 @@ func (m *Routing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReusedAddresses = append(m.ReusedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 31:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12823,42 +12760,6 @@ func (m *Routing) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.ReusedAddresses = append(m.ReusedAddresses, stringValue)
-			iNdEx = postIndex
-		case 31:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.FormerAddresses = append(m.FormerAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -524,10 +524,8 @@ type Topology struct {
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
 	// The client addresses that the nodes of lost_store_ids had. They outlive the nodes' removal.
 	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
-	// The latest client addresses that removed or moved nodes have left, and at which no other cluster has answered.
-	FormerAddresses []string `protobuf:"bytes,70,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -647,13 +645,6 @@ func (x *Topology) GetValidReplicas() []*ValidReplicas {
 func (x *Topology) GetLostAddresses() []string {
 	if x != nil {
 		return x.LostAddresses
-	}
-	return nil
-}
-
-func (x *Topology) GetFormerAddresses() []string {
-	if x != nil {
-		return x.FormerAddresses
 	}
 	return nil
 }
@@ -3635,7 +3626,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xec\x04\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xc1\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3652,8 +3643,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
-	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\x12)\n" +
-	"\x10former_addresses\x18F \x03(\tR\x0fformerAddressesJ\x04\b=\x10>\"\x87\x01\n" +
+	"\x0elost_addresses\x18< \x03(\tR\rlostAddressesJ\x04\b=\x10>\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +

@@ -162,11 +162,6 @@ func (m *Topology) CloneVT() *Topology {
 		copy(tmpContainer, rhs)
 		r.LostAddresses = tmpContainer
 	}
-	if rhs := m.FormerAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.FormerAddresses = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1322,15 +1317,6 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	}
 	for i, vx := range this.LostAddresses {
 		vy := that.LostAddresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.FormerAddresses) != len(that.FormerAddresses) {
-		return false
-	}
-	for i, vx := range this.FormerAddresses {
-		vy := that.FormerAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -2998,17 +2984,6 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.FormerAddresses) > 0 {
-		for iNdEx := len(m.FormerAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.FormerAddresses[iNdEx])
-			copy(dAtA[i:], m.FormerAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xb2
-		}
 	}
 	if len(m.LostAddresses) > 0 {
 		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -5922,12 +5897,6 @@ func (m *Topology) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.FormerAddresses) > 0 {
-		for _, s := range m.FormerAddresses {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8124,38 +8093,6 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 70:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerAddresses = append(m.FormerAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -15785,42 +15722,6 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.LostAddresses = append(m.LostAddresses, stringValue)
-			iNdEx = postIndex
-		case 70:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.FormerAddresses = append(m.FormerAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
