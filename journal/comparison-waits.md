@@ -37,13 +37,8 @@ which gave no leader and discarded the comparison with the nodes that came later
 
 ## Waits without sufficient evidence
 
-A replica with a marker that has missed a removal counts the removed voter. Counting the newer membership would weaken the check for a marker on an earlier machine: three of five other voters witness a start
-elsewhere, and after one of them is removed, two handshakes of four need not meet a witness. That needs another proof.
-
-A second attempt found a counterexample instead. R starts on another machine and compares with X, D and E. Leader D removes X, and commits a write with R and E. D and E stop, and R returns to its first machine and directory.
-The other two voters know the removal, but never met R's second process, so with R they would elect a leader without the write. They observe exactly what they do if R was merely down.
-A fix must pass the removed voter's evidence on with the removal, which changes the membership entry. Each acknowledgement of the removal would have to carry the boots that its sender has seen, and
-stores would be condemned on the word of a third node. That was not built.
+A replica with a marker that has missed a removal counted the removed voter. Two attempts at counting the newer membership were given up as unsafe, and [a third](missed-removal.md) logs the evidence that makes it safe.
+Without that evidence the replica still waits.
 
 A floor also stays unreachable if no subset suffices without the learner, as during a rebuild with three replicas. The learner's entries may have been committed with the waiting replica's lost acknowledgement.
 
@@ -56,4 +51,4 @@ After its faults, the random simulation trusted every waiting replica of a shard
 It now trusts a replica only if its machine has lost the marker, half of the other voters have lost their stores, and the wait names exactly those. The seeds 24, 34, 52, 55, 69 and 111 meet that condition.
 
 Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*`, `TestComparison_ReportsAFloorThatNoCandidateReaches`,
-`TestMarker_OfAReplicaThatMissedARemovalReportsItsWait` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.
+`TestRemoval_WithoutEvidenceIsAWaitThatTrustDiskEnds` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.

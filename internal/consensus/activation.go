@@ -40,6 +40,9 @@ type activation struct {
 	// handshakes. handshakeTicks counts from the first message of a voter in that state.
 	unverifiedNodeIDs []uint32
 	handshakeTicks    int
+	// removedIDs are voters that the memberships after the local one, up to removalVersion, have removed.
+	removedIDs     []uint64
+	removalVersion uint64
 }
 
 // AssumeCurrent gives the replica the host's evidence that its disk is current.
@@ -106,8 +109,8 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 		return true
 	case a.isCurrent || g.hasVoterWithoutComparison():
 		if !g.hasMajorityOn(isVerified) {
-			for index := range g.members {
-				if voter := &g.members[index]; voter.link != nil && !voter.isLearner && voter.nodeID != nodev1.PlaceholderNodeID && !isVerified(voter.nodeID) {
+			for _, voter := range g.listRemainingMembers() {
+				if voter.link != nil && !voter.isLearner && voter.nodeID != nodev1.PlaceholderNodeID && !isVerified(voter.nodeID) {
 					a.unverifiedNodeIDs = append(a.unverifiedNodeIDs, voter.nodeID)
 				}
 			}
@@ -142,6 +145,8 @@ func (g *Group) handleActivationMessage(link Link, m *wire.Message) {
 		g.answerComparison(link, m)
 	case wire.KindCompareResponse:
 		g.recordAnswer(link, m)
+	case wire.KindRemovals:
+		g.acceptRemovals(m)
 	case wire.KindDiverged:
 		if m.Reject {
 			g.declareDivergence(m.Term)
@@ -203,7 +208,7 @@ func (g *Group) hasMajorityOn(predicate func(nodeID uint32) bool) bool {
 			spareCount++
 		}
 	}
-	return hasMajority(g.members, func(voter *member) bool {
+	return hasMajority(g.listRemainingMembers(), func(voter *member) bool {
 		if voter.link == nil || predicate(voter.nodeID) {
 			return true
 		}

@@ -31,6 +31,8 @@ type testGroup struct {
 	// downNodeIDs have no connection to any node.
 	downNodeIDs []uint32
 	isCongested bool
+	// seenBootID is every node's sighting of every other one. Each log contains only the boot 0.
+	seenBootID uint64
 	// usesOnlyLibrary keeps followers from bypassing the library.
 	usesOnlyLibrary, processesEachMessage bool
 	now                                   time.Duration
@@ -74,6 +76,10 @@ func (l testLink) SendMessage(m *wire.Message) {
 	}
 }
 
+func (l testLink) FindSighting(uint64) (logstore.Position, bool) {
+	return logstore.Position{BootID: l.group.seenBootID}, true
+}
+
 func (l testLink) GetLiveStoreID() uint64 {
 	if l.nodeID == nodev1.PlaceholderNodeID || slices.Contains(l.group.downNodeIDs, l.nodeID) {
 		return 0
@@ -104,6 +110,8 @@ func (h *testHost) GetLink(nodeID uint32) Link {
 	}
 	return testLink{h.group, nodeID}
 }
+
+func (h *testHost) ContainsPosition(position logstore.Position) bool { return position.BootID == 0 }
 
 // LoadEntries never finishes.
 func (h *testHost) LoadEntries(*Group, uint64, uint64) {}

@@ -18,6 +18,8 @@ type Link interface {
 	GetNodeID() uint32
 	Require()
 	GetLiveStoreID() uint64
+	// FindSighting returns the latest log position that a store has announced to this node.
+	FindSighting(storeID uint64) (position logstore.Position, found bool)
 	GetFlags() transport.Flags
 	IsSuspect() bool
 	// IsCongested reports whether messages are queued faster than the connection sends them.
@@ -46,6 +48,8 @@ type Host interface {
 	// HasReserveFor reports whether even a full replica can take an entry with data, because reads wait for such entries.
 	HasReserveFor(g *Group, data []byte) bool
 
+	// ContainsPosition reports whether this node's log has reached a position.
+	ContainsPosition(position logstore.Position) bool
 	AppendLog(shard uint32, state logstore.HardState, entries []*raftpb.Entry)
 	// HoldResponse calls g.ReleaseResponse once all earlier appends are durable.
 	HoldResponse(g *Group, response wire.Message)

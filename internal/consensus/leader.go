@@ -29,6 +29,8 @@ type leadership struct {
 	finishChange func(error)
 	// changeEndIndex is the entry with which a majority stores the change's commit.
 	changeEndIndex uint64
+	// poll is not nil while the change waits for the voters' sightings.
+	poll *sightingPoll
 	// firstCommit is the commit index that a majority stores with the term's first entry.
 	firstCommit uint64
 	transfer    transfer
@@ -79,17 +81,24 @@ func (g *Group) finishProposal(entry *raftpb.Entry) {
 	case !l.isReady:
 		l.isReady, g.caughtUp = true, true
 		g.machine.BeginProposals()
-		if g.changeIndex > l.firstCommit {
+		if g.changeIndex > l.firstCommit || g.needsSightingPoll() {
 			l.finishChange = func(error) {}
 			g.storeChangeCommit()
 		}
 	case entry.GetType() != raftpb.EntryNormal:
 		g.storeChangeCommit()
-	case g.appliedIndex == l.changeEndIndex:
-		finish := l.finishChange
-		l.finishChange = nil
-		finish(nil)
+	case g.appliedIndex != l.changeEndIndex:
+	case g.needsSightingPoll():
+		g.startSightingPoll()
+	default:
+		g.endChange()
 	}
+}
+
+func (g *Group) endChange() {
+	finish := g.leader.finishChange
+	g.leader.finishChange = nil
+	finish(nil)
 }
 
 // storeChangeCommit appends an empty entry after a membership change, because a commit
@@ -129,6 +138,7 @@ func (g *Group) tickLeader() (busy bool) {
 		follower.advanced = false
 	}
 	l.tickLastIndex, l.tickRound = g.log.lastIndex, l.round
+	busy = g.tickSightingPoll() || busy
 	busy = g.tickTransfer() || busy || overdue || !idle || l.confirmations.GetCount() > 0
 	if overdue {
 		if l.overdueTicks = (l.overdueTicks + 1) % stableTicks; l.overdueTicks == 0 && !g.checkQuorum() {

@@ -246,6 +246,10 @@ func (g *Group) buildRemoval(next *nodev1.Membership, index, replicaCount int) (
 	case removed.Learner || next.CanDropVoter(replicaCount):
 		change.Type = raftpb.ConfChangeRemoveNode.Enum()
 		next.Members, remaining = slices.Delete(next.Members, index, index+1), slices.Delete(remaining, index, index+1)
+		// A repair's removal leaves the quorum as it is, so a replica that misses it loses nothing.
+		if voterCount := len(slices.DeleteFunc(slices.Clone(next.Members), (*nodev1.Member).GetLearner)); !removed.Learner && voterCount >= replicaCount {
+			recordRemoval(next, removed.ReplicaId)
+		}
 	case removed.IsPlaceholder():
 		return nil, fmt.Errorf("the quorum would be less than a majority of %d replicas", replicaCount)
 	default:

@@ -100,6 +100,12 @@ func (g *Group) HandleMessage(link Link, m *wire.Message) {
 		if fromFollower {
 			g.startSnapshot(sender)
 		}
+	case wire.KindSightings:
+		g.reportSightings(link, m)
+	case wire.KindSightingsResponse:
+		if fromFollower {
+			g.recordSightings(sender, m)
+		}
 	case wire.KindCompare, wire.KindCompareResponse, wire.KindDiverged:
 		g.handleActivationMessage(link, m)
 	}

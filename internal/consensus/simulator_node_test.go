@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 )
@@ -288,6 +289,8 @@ func (l *simLink) GetNodeID() uint32           { return l.nodeID }
 func (l *simLink) Require()                    {}
 func (l *simLink) IsCongested() bool           { return l.nodeID%2 == 0 }
 func (l *simLink) IsSuspect() bool             { return l.GetLiveStoreID() == 0 }
+
+func (l *simLink) FindSighting(uint64) (logstore.Position, bool) { return logstore.Position{}, true }
 
 func (l *simLink) GetLiveStoreID() uint64 {
 	if l.worker.node.simulator.isConnected[l.worker.node.id][l.nodeID] {

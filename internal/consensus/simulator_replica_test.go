@@ -110,6 +110,8 @@ func (r *simReplica) advanceActivation() bool {
 	return wasInactive
 }
 
+func (r *simReplica) ContainsPosition(logstore.Position) bool { return true }
+
 func (r *simReplica) getPosition() *nodev1.AppliedState {
 	position := new(nodev1.AppliedState)
 	r.ExportPosition(position)

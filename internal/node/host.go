@@ -30,6 +30,10 @@ func (w *worker) GetElapsedMilli() int64 { return w.now }
 
 func (w *worker) GetRandom() uint64 { return rand.Uint64() }
 
+func (w *worker) ContainsPosition(position logstore.Position) bool {
+	return w.store.log.ContainsPosition(position)
+}
+
 func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
 
 func (w *worker) IsLightlyLoaded() bool { return w.isLightlyLoaded.Load() }

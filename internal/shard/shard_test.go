@@ -60,6 +60,8 @@ func (h *testHost) GetFlags() transport.Flags          { return 0 }
 func (h *testHost) IsCongested() bool                  { return false }
 func (h *testHost) IsSuspect() bool                    { return false }
 
+func (h *testHost) FindSighting(uint64) (logstore.Position, bool) { return logstore.Position{}, false }
+
 func (h *testHost) GetLink(nodeID uint32) consensus.Link { return h.group.hosts[nodeID] }
 func (h *testHost) GetElapsedMilli() int64               { return h.group.elapsedMilli }
 func (h *testHost) GetClockReadings() *clock.Readings    { return h.clockReadings }

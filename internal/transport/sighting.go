@@ -32,6 +32,12 @@ func (t *Transport) getAnnouncedOffset(messages []byte) uint64 {
 	return t.config.Log.GetPosition().Offset
 }
 
+// FindSighting returns the latest position that a store of the peer has announced.
+func (p *Peer) FindSighting(storeID uint64) (position logstore.Position, found bool) {
+	seen := p.findSighting(storeID)
+	return seen.position, seen.storeID != 0
+}
+
 // findSighting returns the zero value for a store that has announced no position.
 func (p *Peer) findSighting(storeID uint64) sighting {
 	p.mutex.Lock()

@@ -2,15 +2,12 @@ package sim
 
 import (
 	"context"
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
@@ -68,42 +65,5 @@ func (s *simulation) trustDisksUntilLed(shardIDs ...uint32) error {
 		ctx = cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: 20 * time.Second})
 		_, err := admin.TrustDisksUntilLed(ctx, admin.TakeSurvey(ctx), shardIDs)
 		return err
-	})
-}
-
-// Three of five voters run, but the restarted one knows six. It cannot tell that state from an old disk.
-func TestMarker_OfAReplicaThatMissedARemovalReportsItsWait(t *testing.T) {
-	options := newOptions()
-	options.nodeCount, options.replicaCount, options.shardCount = 6, 5, 1
-	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
-		s.stopWorkload()
-		s.loweredReplicaCount.Store(5)
-		s.setReplicaCount(6)
-		s.waitForVoters(leader, 6)
-		time.Sleep(2 * time.Second)
-		topology := s.waitUntilBalanced().topology.CloneVT()
-		topology.ReplicaCount = 5
-		kept := placement.Rebalance(topology)[testedShard].NodeIds
-		removed := s.nodes[slices.IndexFunc(s.nodes, func(machine *simNode) bool { return !slices.Contains(kept, machine.id) })]
-		others := s.getOtherNodes(leader, removed)
-		outdated, key := others[0], s.getKey(testedShard, "key")
-		s.crashNodes(simdisk.ProcessCrash, removed, outdated)
-		s.setReplicaCount(5)
-		s.waitForVoters(leader, 5)
-		s.applyRequest(newPut(key, "value"))
-		time.Sleep(time.Second)
-		s.crashNodes(simdisk.ProcessCrash, others[1:3]...)
-		outdated.startProcess()
-		time.Sleep(5 * time.Second)
-		s.requireRefusal(key, leader, outdated, others[3])
-		require.NoError(s.t, s.runAsOperator(s.ctx, time.Minute, func(ctx context.Context, admin *cluster.Client) error {
-			waiting := admin.TakeSurvey(ctx).ListWaitingReplicas([]uint32{testedShard})
-			require.Len(s.t, waiting, 1)
-			require.Equal(s.t, outdated.id, waiting[0].NodeID)
-			require.Contains(s.t, waiting[0].Reason, fmt.Sprint(slices.Sorted(slices.Values([]uint32{removed.id, others[1].id, others[2].id}))))
-			return nil
-		}))
-		require.NoError(s.t, s.trustDisksUntilLed(testedShard))
-		require.Equal(s.t, "value", s.readValue(key))
 	})
 }
