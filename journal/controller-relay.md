@@ -22,10 +22,12 @@ A relay dials only client addresses of its topology. It checks its caller as the
 
 Each poll of a node that is down makes one more call, and the relay opens one connection for each call.
 
-## Open
+## The link between the leader and the learner
 
-A learner receives entries only from its leader, so a cut link between those two still blocks its rebuild. A fix must move the leadership, and keep it from the preferred leader meanwhile.
+A learner receives entries only from its leader, so a cut link between those two still blocked its rebuild. Each replica now reports the learners to which it has no connection, and the controller moves the leadership
+to a voter that has one. A leader returns no shard to the preferred one while it has a connected learner. Trying the voters in turn was rejected on paper, because it would never end for a learner that reaches nobody.
+A transfer is safe at any time. The cost is that a shard's leadership is balanced only after its rebuild. After the promotion, the new voter lags until the link or the leader changes, like any follower behind a cut link.
 
 ## Tests
 
-`TestRepair_ProceedsWhileTheControllerCannotReachOneNode` and `TestRelayCall_RefusesOtherAddressesAndMethods`.
+`TestRepair_ProceedsWhileOneLinkIsCut`, `TestPlanner_MovesALeadershipOnlyToAVoterThatReachesTheLearner` and `TestRelayCall_RefusesOtherAddressesAndMethods`.

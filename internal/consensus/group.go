@@ -249,6 +249,11 @@ func (g *Group) GetStatus() *nodev1.ReplicaStatus {
 		Membership: g.membership,
 	}
 	status.WaitReason, status.Divergence = g.describeComparison(), g.describeDivergence()
+	for index := range g.members {
+		if learner := &g.members[index]; learner.isLearner && !learner.isLive() {
+			status.DisconnectedLearnerNodeIds = append(status.DisconnectedLearnerNodeIds, learner.nodeID)
+		}
+	}
 	if status.IsLeader {
 		status.IsChangingMembership = g.leader.finishChange != nil
 		status.MatchIndexes = make([]uint64, len(g.members))

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -77,7 +78,12 @@ func (g *Group) tickTransfer() (busy bool) {
 		t.nodeID = g.chooseSuccessor()
 		return true
 	}
-	return g.tickPreferredMembers() || t.throttledTicks > 0
+	// The preferred leader may not reach a learner that this one is rebuilding.
+	return g.hasLiveLearner() || g.tickPreferredMembers() || t.throttledTicks > 0
+}
+
+func (g *Group) hasLiveLearner() bool {
+	return slices.ContainsFunc(g.members, func(other member) bool { return other.isLearner && other.isLive() })
 }
 
 // tickPreferredMembers starts a transfer to the best member that should lead instead of this one,

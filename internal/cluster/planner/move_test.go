@@ -95,3 +95,25 @@ func TestPlanner_RebuildsAVoterUnderALeaderWithoutPlaceholders(t *testing.T) {
 	m.wipeNode(nodeIDs[2])
 	m.runUntilConverged(planner, 10)
 }
+
+func TestPlanner_MovesALeadershipOnlyToAVoterThatReachesTheLearner(t *testing.T) {
+	m := newModel(t, 5, 1, 5)
+	planner := m.startPlanner()
+	m.runRounds(planner, 2)
+	shard := &planner.shards[1]
+	shard.membership = shard.membership.CloneVT()
+	learner := FindMember(shard.membership, shard.leaderID%5+1)
+	learner.Learner = true
+	connectedID := learner.NodeId%5 + 1
+	findLeader := func(isDisconnected func(nodeID uint32) bool) uint32 {
+		for _, replica := range shard.report.Replicas {
+			if replica.Status.DisconnectedLearnerNodeIds = nil; replica.NodeID != learner.NodeId && isDisconnected(replica.NodeID) {
+				replica.Status.DisconnectedLearnerNodeIds = []uint32{learner.NodeId}
+			}
+		}
+		return planner.findConnectedLeader(shard, learner)
+	}
+	require.Zero(t, findLeader(func(nodeID uint32) bool { return nodeID != shard.leaderID }))
+	require.Zero(t, findLeader(func(uint32) bool { return true }))
+	require.Equal(t, connectedID, findLeader(func(nodeID uint32) bool { return nodeID != connectedID }))
+}

@@ -139,6 +139,26 @@ func (p *Planner) findPlaceholderLeader(shard *shardState) uint32 {
 	return 0
 }
 
+// findConnectedLeader returns a voter's node that is connected to a learner, if the leader is not, or else 0.
+// A learner receives entries only from its leader, which keeps the leadership until the promotion.
+func (p *Planner) findConnectedLeader(shard *shardState, learner *nodev1.Member) uint32 {
+	var connectedIDs []uint32
+	isLeaderDisconnected := false
+	for _, replica := range shard.report.Replicas {
+		switch isDisconnected := slices.Contains(replica.Status.DisconnectedLearnerNodeIds, learner.NodeId); {
+		case replica.NodeID == shard.leaderID:
+			isLeaderDisconnected = isDisconnected
+		case !isDisconnected && replica.Status.Membership.GetVersion() == shard.membership.Version &&
+			p.nodes[replica.NodeID].isActive() && p.hasVoters(shard, []uint32{replica.NodeID}):
+			connectedIDs = append(connectedIDs, replica.NodeID)
+		}
+	}
+	if !isLeaderDisconnected || len(connectedIDs) == 0 {
+		return 0
+	}
+	return connectedIDs[shard.failureCount%len(connectedIDs)]
+}
+
 // getDesiredNodes returns a shard's target, or else its published placement.
 func (p *Planner) getDesiredNodes(id uint32) []uint32 {
 	return cmp.Or(p.plan.Targets[id], p.plan.Topology.Shards[id]).NodeIds
@@ -197,6 +217,9 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		})
 		if len(learners) > 0 && !p.awaitsRevocation(id) {
 			learner := learners[shard.failureCount%len(learners)]
+			if successorID := p.findConnectedLeader(shard, learner); successorID != 0 {
+				return ask(TransferLeadership, successorID)
+			}
 			if replaced := p.findReplacedVoter(id); replaced != nil {
 				removal, isReady := ask(RemoveMember, replaced.NodeId)
 				return removal, isReady && shard.report.FindReplica(learner).GetCaughtUp()

@@ -29,20 +29,21 @@ func TestPreferredLeader_ThatReachesOnlyItsSuccessorGetsNoTransfer(t *testing.T)
 	})
 }
 
-func TestRepair_ProceedsWhileTheControllerCannotReachOneNode(t *testing.T) {
-	for _, unreachableRole := range []string{"leader", "emptied"} {
-		t.Run(unreachableRole, func(t *testing.T) {
+func TestRepair_ProceedsWhileOneLinkIsCut(t *testing.T) {
+	for _, roles := range [][2]string{{"controller", "leader"}, {"controller", "emptied"}, {"leader", "emptied"}} {
+		t.Run(roles[0]+"_"+roles[1], func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
 				s.stopWorkload()
 				controller := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
 				require.NotSame(s.t, leader, controller)
 				emptied := s.getOtherNodes(leader, controller)[0]
-				s.fabric.Partition(getHosts(controller), getHosts(map[string]*simNode{"leader": leader, "emptied": emptied}[unreachableRole]))
+				machines := map[string]*simNode{"controller": controller, "leader": leader, "emptied": emptied}
+				s.fabric.Partition(getHosts(machines[roles[0]]), getHosts(machines[roles[1]]))
 				emptied.reserveDamage()
 				emptied.loseDisk()
 				emptied.startProcess()
-				s.waitUntil(rejoinLimit, "a voter of every data shard on "+emptied.host, func() error {
-					for _, shard := range s.listDataShards() {
+				s.waitUntil(rejoinLimit, "a voter of every shard on "+emptied.host, func() error {
+					for _, shard := range append(s.listDataShards(), keyspace.MetadataShard) {
 						replica := findReplica(emptied.requireStatus(), shard)
 						if member := planner.FindMember(replica.GetMembership(), emptied.id); member == nil || member.Learner {
 							return fmt.Errorf("shard %d has %v", shard, replica)

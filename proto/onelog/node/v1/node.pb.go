@@ -1721,6 +1721,8 @@ type ReplicaStatus struct {
 	TimeAheadMs uint64 `protobuf:"varint,20,opt,name=time_ahead_ms,json=timeAheadMs,proto3" json:"time_ahead_ms,omitempty"`
 	// The term of the entry at last_index.
 	LastTerm uint64 `protobuf:"varint,21,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The nodes of the learners to which this replica has no peer connection.
+	DisconnectedLearnerNodeIds []uint32 `protobuf:"varint,22,rep,packed,name=disconnected_learner_node_ids,json=disconnectedLearnerNodeIds,proto3" json:"disconnected_learner_node_ids,omitempty"`
 	// Why the replica does not vote yet: its disk may be old, and too few voters answer.
 	WaitReason string `protobuf:"bytes,25,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// Why the replica has stopped: the shard's replicas have committed different entries.
@@ -1913,6 +1915,13 @@ func (x *ReplicaStatus) GetLastTerm() uint64 {
 		return x.LastTerm
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetDisconnectedLearnerNodeIds() []uint32 {
+	if x != nil {
+		return x.DisconnectedLearnerNodeIds
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetWaitReason() string {
@@ -3875,7 +3884,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
 	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeId\"\x90\b\n" +
+	" \x01(\rR\fprobedNodeId\"\xd3\b\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -3904,7 +3913,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14replayed_entry_count\x18\x12 \x01(\x04R\x12replayedEntryCount\x124\n" +
 	"\x16is_changing_membership\x18\x13 \x01(\bR\x14isChangingMembership\x12\"\n" +
 	"\rtime_ahead_ms\x18\x14 \x01(\x04R\vtimeAheadMs\x12\x1b\n" +
-	"\tlast_term\x18\x15 \x01(\x04R\blastTerm\x12\x1f\n" +
+	"\tlast_term\x18\x15 \x01(\x04R\blastTerm\x12A\n" +
+	"\x1ddisconnected_learner_node_ids\x18\x16 \x03(\rR\x1adisconnectedLearnerNodeIds\x12\x1f\n" +
 	"\vwait_reason\x18\x19 \x01(\tR\n" +
 	"waitReason\x12\x1e\n" +
 	"\n" +
