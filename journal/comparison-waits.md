@@ -48,7 +48,9 @@ for a second. The second is reported after 4 s below the lowest floor, and only 
 ## The simulation hid waits
 
 After its faults, the random simulation trusted every waiting replica of a shard in which half of the voters reported no replica. That included starting nodes and any cause of the wait.
-It now trusts a replica only if its machine has lost the marker, half of the other voters have lost their stores, and the wait names exactly those. The seeds 24, 34, 52, 55, 69 and 111 meet that condition.
+It now trusts a replica only if its machine has lost the marker, half of the other voters have lost their stores, and the wait names exactly those. The seeds 24, 34, 52, 55, 69 and 111 met that condition at the time.
+
+The consensus simulator trusted every waiting replica of any shard whose membership had ever changed. It now trusts only a comparison that lacks answers while half of the other voters are placeholders.
 
 Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*`, `TestComparison_ReportsAFloorThatNoCandidateReaches`,
 `TestRemoval_WithoutEvidenceIsAWaitThatTrustDiskEnds` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.

@@ -14,7 +14,7 @@ and directory. The other voters, A and B, know the removal but never met R's sec
 
 | Option | Result |
 |---|---|
-| Count the newer membership | Unsafe. The mutation `removal_despite_unknown_boot` is this rule. In this schedule it elects a leader without the write, in the term of the earlier one |
+| Count the newer membership | Unsafe. The mutation `removal_despite_unknown_boot` is this rule. In this schedule it elects a leader that lacks the write |
 | A comparison among six voters needs four answers, and a marker two handshakes | A reboot during a repair, with four voters of which one is lost, would never end |
 | The removal's entry carries the leader's sightings | A later leader can commit the entry after a comparison that saw neither it nor its leader |
 | Nodes pass on all sightings, before any other message | Has no interval without evidence, but condemns stores on the word of a third node, and needs a format version |

@@ -20,6 +20,13 @@ Between a promotion and the removal, about one round of the controller, a shard 
 stops the shard until it returns. That applies to three replicas in three zones, and to the move of a single replica within a zone that has two of five. Removing first has the same effect on
 another zone, so only joint consensus would avoid it. The state lasted for a whole copy before.
 
+No order of single changes can fix it. Each adds or removes one voter, so three voters become two or four. Two need both of their zones. Of four voters in three zones, two share a zone, and the quorum is three.
+Exchanging two voters in one entry is unsafe, because the old voter with one peer and the new voter with the other are disjoint majorities.
+
+Joint consensus was worked through on paper and not built. Commits, reads, throttling, handshakes, comparisons, the evidence of a [missed removal](missed-removal.md), the write quorum, the planner and `recover` each count one
+set of voters, and each would need two, as would the models that check them. Earlier releases cannot apply such an entry, so it also needs a format version and both procedures during an upgrade. A mistake in any of
+those counts loses writes, whereas this issue stops the shards that move in that second, until the zone returns. There was no time to test such a change, so the issue stays open.
+
 ## Cost
 
 A move takes one more round of the controller, and one more topology version, per replica instead of per shard. The moves of other shards overlap with that.

@@ -93,14 +93,26 @@ func (w *simWorker) startReplica(model *shardModel) {
 	}
 }
 
+// isDocumentedWait reports a comparison that can never end, because half of the other voters are placeholders.
+func (r *simReplica) isDocumentedWait() bool {
+	otherCount, placeholderCount := 0, 0
+	for _, voter := range r.model.membership.Members {
+		if !voter.Learner && voter.ReplicaId != r.id {
+			if otherCount++; voter.IsPlaceholder() {
+				placeholderCount++
+			}
+		}
+	}
+	return r.group.describeMissingAnswers() != "" && placeholderCount > 0 && 2*placeholderCount >= otherCount
+}
+
 // advanceActivation reports whether the replica was inactive.
 func (r *simReplica) advanceActivation() bool {
 	g := r.group
 	if g == nil || r.isSuspended {
 		return false
 	}
-	// With placeholders, a comparison can lack voters for ever.
-	if r.node.simulator.isHealed && r.model.membership.Version > 1 {
+	if r.node.simulator.isHealed && r.isDocumentedWait() {
 		g.TrustDisk()
 	}
 	wasInactive := !g.IsActive()
