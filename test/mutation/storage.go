@@ -13,7 +13,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "salvage_keeps_older_version",
-		replacements: []replacement{{"internal/storage/engine/salvage.go", "return newer.mayHideKey(key)", "return false"}},
+		replacements: []replacement{{"internal/storage/engine/salvage_merger.go", "return newer.mayHideKey(m.key)", "return false"}},
 		tests:        salvageTests,
 	},
 	{
