@@ -36,7 +36,7 @@ The node's own calls cannot tell its fault from that of all its peers, but their
 address counts as a successful round of the recipient. A node with the fault and no connected peer calls its own address, and only a success counts.
 
 Counting every request of a peer was not taken. A node that can open no connection cannot forward either, and the occasional requests of healthy peers would make its fault come and go.
-Peers of earlier releases mark nothing, and the earlier behavior remains beside them. The tests are `TestNode_LeadsWhenBothOfItsPeersTakeNoNewConnection` and `TestNode_EndsItsAddressFaultWithoutAPeerThatAnswers`.
+The marked requests [had that effect too](ready-without-forwarding.md). Peers of earlier releases mark nothing, and the earlier behavior remains beside them. The tests are `TestNode_LeadsWhenBothOfItsPeersTakeNoNewConnection` and `TestNode_EndsItsAddressFaultWithoutAPeerThatAnswers`.
 
 **What remains.** A node without free inodes has a fault only once a flush or a new log segment fails. A client address that the peers reach and the clients do not is no fault.
 A node with lost packets stalls its shards for about 3 s each time that it leads again, at most every 11 minutes in the end.

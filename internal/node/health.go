@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/transport"
 )
 
@@ -27,7 +28,9 @@ type health struct {
 	// addressProblem is nil unless no peer reaches the node's client address.
 	addressProblem atomic.Pointer[string]
 	// hasRepeatedProbe is set if a peer has repeated its probe at the client address since the last round.
-	hasRepeatedProbe  atomic.Bool
+	hasRepeatedProbe atomic.Bool
+	// cannotCallPeers is set while no peer answers at its client address, to which requests are forwarded.
+	cannotCallPeers   atomic.Bool
 	isNetworkUnstable atomic.Bool
 	tickCount         atomic.Int64
 	// readStartTicks has, for each reader and scanner, 1 more than the tick at which its read began, or 0.
@@ -117,7 +120,7 @@ func (s *store) findLeaderFault() string {
 	return ""
 }
 
-// findOtherFault returns a fault that makes the node unfit by a rule of its own, or that leaves it nothing to lead.
+// findOtherFault returns a fault that makes the node unfit by a rule of its own, that leaves it nothing to lead, or that leading ends.
 func (s *store) findOtherFault() string {
 	// A full disk still serves reads and deletes.
 	isDiskFull := s.space.report.Load().isLow()
@@ -130,8 +133,19 @@ func (s *store) findOtherFault() string {
 		return *flushProblem
 	case s.health.leaderlessTicks >= faultTicks:
 		return "no shard of this node has a leader that it can reach"
+	case s.health.cannotCallPeers.Load() && !s.leadsAllDataShards():
+		return "the node can call no peer, so it cannot forward requests"
 	}
 	return ""
+}
+
+// leadsAllDataShards is current only while health.cannotCallPeers is set.
+func (s *store) leadsAllDataShards() bool {
+	ledCount := uint32(0)
+	for _, w := range s.workers {
+		ledCount += w.ledDataShardCount.Load()
+	}
+	return ledCount == s.shardCount
 }
 
 // isLeaderless reports whether the node has served, and now knows no leader of any shard that is placed on it.
@@ -144,6 +158,15 @@ func (s *store) isLeaderless() bool {
 func (w *worker) updateHealth() {
 	w.hasShards.Store(len(w.expectedShards) > 0)
 	w.knowsLeader.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return hosted.IsActive() && hosted.HasLeader() }))
+	if w.store.health.cannotCallPeers.Load() {
+		ledCount := uint32(0)
+		for _, hosted := range w.replicas {
+			if hosted.IsLeader() && hosted.GetShard() != keyspace.MetadataShard {
+				ledCount++
+			}
+		}
+		w.ledDataShardCount.Store(ledCount)
+	}
 	if !w.store.health.isNetworkUnstable.Load() {
 		return
 	}

@@ -32,9 +32,9 @@ const (
 	isRepeatedProbeKey = "onelog-repeated-probe"
 )
 
-// watchClientAddress maintains health.addressProblem until the store stops.
+// watchClientAddress maintains health.addressProblem and health.cannotCallPeers until the store stops.
 func (s *store) watchClientAddress() {
-	topology, interval, failedCount := s.node.LoadTopology(), consensus.AuditInterval, 0
+	topology, interval, failedCount, unansweredCount := s.node.LoadTopology(), consensus.AuditInterval, 0, 0
 	// A node with another address must not lead before the first round.
 	if own := findDescriptor(topology, s.identity.NodeId); len(topology.Nodes) > 1 && own != nil && own.ClientAddress != s.config.ClientAddress {
 		s.health.addressProblem.Store(new(fmt.Sprintf(`the registered client address is %s, not %s: see "onelog node set-address"`, own.ClientAddress, s.config.ClientAddress)))
@@ -43,6 +43,10 @@ func (s *store) watchClientAddress() {
 	for isRepeated := false; clock.Sleep(s.ctx, interval) == nil; {
 		hasEvidence, err := s.probeClientAddress(isRepeated)
 		isRepeated = err != nil || !hasEvidence
+		if unansweredCount++; err == nil || status.Code(err) == probeFailureCode {
+			unansweredCount = 0
+		}
+		s.health.cannotCallPeers.Store(unansweredCount >= failedRoundLimit)
 		if s.health.hasRepeatedProbe.Swap(false) {
 			hasEvidence, err = true, nil
 		}
@@ -57,10 +61,13 @@ func (s *store) watchClientAddress() {
 		default:
 			failedCount = 0
 		}
+		if unansweredCount > 0 {
+			interval = transport.ResponseTimeout
+		}
 	}
 }
 
-// probeClientAddress asks connected peers until one has reached this process, and otherwise returns the last error.
+// probeClientAddress asks connected peers until one has reached this process, and otherwise returns an error, if possible one that a peer has answered.
 func (s *store) probeClientAddress(isRepeated bool) (hasEvidence bool, err error) {
 	topology := s.node.LoadTopology()
 	peers := slices.DeleteFunc(slices.Clone(s.transport.ListPeers()), func(peer *transport.Peer) bool {
@@ -73,8 +80,10 @@ func (s *store) probeClientAddress(isRepeated bool) (hasEvidence bool, err error
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	failedCount := 0
 	for _, peer := range peers[:min(len(peers), maxProberCount)] {
-		if err = s.requestProbe(findDescriptor(topology, peer.GetNodeID()), isRepeated); err == nil {
+		if probeError := s.requestProbe(findDescriptor(topology, peer.GetNodeID()), isRepeated); probeError == nil {
 			return true, nil
+		} else if status.Code(err) != probeFailureCode {
+			err = probeError
 		}
 		failedCount++
 	}

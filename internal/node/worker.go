@@ -68,6 +68,7 @@ type worker struct {
 	isLightlyLoaded atomic.Bool
 	// hasShards is set if the topology places a shard on this worker, and knowsLeader if any replica has a leader.
 	hasShards, knowsLeader atomic.Bool
+	ledDataShardCount      atomic.Uint32
 	// lacksMajority is set if a voter follows a leader, but is not connected to a majority that could elect it.
 	lacksMajority atomic.Bool
 	// stopped is closed when the worker's goroutine has ended.

@@ -29,6 +29,11 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
 	},
 	{
+		name:         "node_without_forwarding_is_ready",
+		replacements: []replacement{{"internal/node/reachability.go", "unansweredCount >= failedRoundLimit", "unansweredCount < 0"}},
+		tests:        []testName{nameSimulationTest("TestNode_ThatCannotForwardIsUnreadyAlthoughAPeerReachesIt")},
+	},
+	{
 		name:         "snapshot_overwrites_diverged_replica",
 		replacements: []replacement{{"internal/node/replace.go", "hosted.DetectSnapshotDivergence(state)", "false"}},
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},

@@ -168,6 +168,26 @@ func TestNode_LeadsWhenBothOfItsPeersTakeNoNewConnection(t *testing.T) {
 	})
 }
 
+func TestNode_ThatCannotForwardIsUnreadyAlthoughAPeerReachesIt(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+		entry := followers[0]
+		resolvePeers := func(getDestination func(peer *simNode) string) {
+			for _, peer := range s.getOtherNodes(entry) {
+				s.fabric.ResolveName(getHosts(entry), peer.host, getDestination(peer))
+			}
+		}
+		stop := s.refuseNewConnections(followers[1])
+		followers[1].waitForFault("client address")
+		resolvePeers(func(*simNode) string { return "absent" })
+		entry.waitForFault("cannot forward")
+		time.Sleep(faultLimit)
+		require.False(s.t, entry.requireStatus().Ready)
+		resolvePeers(func(peer *simNode) string { return peer.host })
+		stop()
+		s.waitUntilHealthy()
+	})
+}
+
 func TestNode_EndsItsAddressFaultWithoutAPeerThatAnswers(t *testing.T) {
 	for name, silencePeer := range map[string]func(*simulation, *simNode){
 		"peer takes no new connection": func(s *simulation, peer *simNode) { s.refuseNewConnections(peer) },
