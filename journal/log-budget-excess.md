@@ -21,6 +21,15 @@ Without the margin, `TestFlushLag_EndsAndKeepsPromisesUnderFaults` exceeded its 
 
 So the presumption above was right after all, and the check was stricter than the promise. That test alone now allows an excess of the padding that was written beyond the budget. At `1e4daa5` it allowed four segments of anything.
 
+## A follower that caught up left its segments half empty
+
+Seed 5241 exceeded the retention budget with 13 of 100 values of `REPLAY_SEED`, by up to a third. A dump of the segments showed the cause. A follower took as many entries as its log had room for, and the writer divided them into frames of half a segment.
+Two of those and the footer never fit, so each segment got one, while an entry's age counts whole segments. The append took twice its room.
+
+A frame of a divided append now ends where the segment does. Dividing smaller records too failed the crash test, whose model keeps those atomic. That left 3 of 24 schedules about 1% above the replay budget, from footers and padding, so the room now omits three blocks per segment. None of 100 schedules exceeds a budget.
+
+**Cost.** A batch that crosses the end of a segment takes one more sync. **Test.** `TestGetRoom_CoversWhatOneLargeAppendTakesOfTheSegments`.
+
 ## Open: an entry above the segment size
 
 With a replay budget of 2 MiB and a retention budget of 4 MiB, transactions of 4 MB took the log to 13 MB. No log can serve that case: an entry of 4,000,000 bytes, the sealed segment with the checkpoint and two spares need 4,786,432 bytes at least.

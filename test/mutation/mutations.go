@@ -432,7 +432,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "appends_ignore_log_room",
-		replacements: []replacement{{"internal/storage/logstore/room.go", "room = s.headroom.Load() -", "room = s.options.ReplayBudget -"}},
+		replacements: []replacement{{"internal/storage/logstore/room.go", "room = headroom -", "room = s.options.ReplayBudget -"}},
 		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_EndsWithinReplayBudgetAndReturnsWithAFlush"}, nameSimulationTest("TestLog_StaysWithinBudgetsUnderCombinedFaults")},
 	},
 	{

@@ -72,6 +72,16 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/logstore", "TestOpen_TakesATornPaddedValueForNoCertainLoss"}},
 	},
 	{
+		name:         "segments_end_half_empty",
+		replacements: []replacement{{"internal/storage/logstore/writer.go", "sizeLimit = min(sizeLimit, int(room))", "_ = room"}},
+		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_CoversWhatOneLargeAppendTakesOfTheSegments"}},
+	},
+	{
+		name:         "room_omits_segment_overhead",
+		replacements: []replacement{{"internal/storage/logstore/room.go", "min(segmentOverhead, reserve)", "0"}},
+		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_CoversWhatOneLargeAppendTakesOfTheSegments"}},
+	},
+	{
 		name:         "outdated_copy_restores_file",
 		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
 		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},

@@ -3,11 +3,16 @@ package logstore
 import (
 	"cmp"
 	"slices"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 // Flushes and moves normally keep a reserve of the replay budget free. When they
 // cannot, the caller must stop appending: after a quarter of the reserve it starts no
 // writes, and after half it refuses those in flight. The rest is for what it cannot refuse.
+
+// segmentOverhead is what a large append cannot use of each segment: the footer, and the padding of its frames.
+const segmentOverhead = 3 * disk.BlockSize
 
 // getReserve returns the part of the replay budget that is kept for the appends during a move.
 func (s *Store) getReserve() int64 { return s.options.SegmentSize / 2 }
@@ -15,8 +20,9 @@ func (s *Store) getReserve() int64 { return s.options.SegmentSize / 2 }
 // GetRoom returns the bytes that the caller may append after unsubmittedBytes, and
 // whether it should start no further writes. It does not lock.
 func (s *Store) GetRoom(unsubmittedBytes int64) (room int64, isLow bool) {
-	reserve := s.getReserve()
-	room = s.headroom.Load() - s.GetPendingBytes() - unsubmittedBytes - reserve/2
+	reserve, headroom := s.getReserve(), s.headroom.Load()
+	headroom -= max(headroom, 0) / s.options.SegmentSize * min(segmentOverhead, reserve)
+	room = headroom - s.GetPendingBytes() - unsubmittedBytes - reserve/2
 	return room, room < reserve/4
 }
 

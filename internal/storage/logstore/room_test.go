@@ -55,6 +55,21 @@ func TestGetRoom_EndsWithinReplayBudgetAndReturnsWithAFlush(t *testing.T) {
 	}
 }
 
+func TestGetRoom_CoversWhatOneLargeAppendTakesOfTheSegments(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		const entrySize = 500
+		h.append(1, 0, entrySize)
+		h.commit()
+		first := h.store.index.getActiveSegment()
+		room, _ := h.store.GetRoom(0)
+		require.Greater(t, room, int64(testReplayBudget/2))
+		h.append(1, 0, slices.Repeat([]int{entrySize}, int(room/entrySize))...)
+		h.commit()
+		synctest.Wait()
+		require.LessOrEqual(t, h.store.index.getAge(first), int64(testReplayBudget))
+	})
+}
+
 func TestGetRoom_NeverEndsForUncommittedEntries(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		require.False(t, h.appendWhileRoomLasts(2, false))

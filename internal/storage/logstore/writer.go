@@ -102,14 +102,23 @@ func (w *writer) writeBatch() error {
 	if remaining.records[len(remaining.records)-1].kind != kindNodeState {
 		w.enableTruncation()
 	}
-	for len(remaining.records) > 0 {
-		// A frame above the segment size would take the log beyond its retention budget.
-		remaining.splitFirstRecord(w.getFrameSizeLimit() - getFrameSizeBound(1, 0))
+	for isRemainder := false; len(remaining.records) > 0; {
+		// A frame above the segment size would take the log beyond its retention budget,
+		// and so would segments that end early, because their whole size counts.
+		sizeLimit := w.getFrameSizeLimit()
+		if room := w.getSegmentRoom(len(remaining.records)); room >= disk.BlockSize {
+			sizeLimit = min(sizeLimit, int(room))
+		}
+		// A record that fits in one frame stays atomic.
+		if isRemainder || getFrameSizeBound(1, remaining.records[0].bodySize) > w.getFrameSizeLimit() {
+			remaining.splitFirstRecord(sizeLimit - getFrameSizeBound(1, 0))
+		}
 		records := remaining.records
 		count, bodySize := 1, records[0].bodySize
-		for count < len(records) && getFrameSizeBound(count+1, bodySize+records[count].bodySize) <= w.getFrameSizeLimit() {
+		for count < len(records) && getFrameSizeBound(count+1, bodySize+records[count].bodySize) <= sizeLimit {
 			count, bodySize = count+1, bodySize+records[count].bodySize
 		}
+		isRemainder = records[count-1].isPartial
 		frame, err := w.encodeFrame(&remaining, count, bodySize)
 		if err == nil {
 			err = w.writeFrame(frame, records[:count], count == len(records))
@@ -252,9 +261,14 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 	return nil
 }
 
-// hasRoomFor reports whether a frame belongs in the active segment. It leaves
-// room for the footer, so that sealing normally needs no free disk space.
+// hasRoomFor reports whether a frame belongs in the active segment.
 func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
+	return w.active.dataSize == 0 || int64(frameSize) <= w.getSegmentRoom(recordCount)
+}
+
+// getSegmentRoom returns the size of the whole blocks that a frame may take in the active segment.
+// It leaves room for the footer, so that sealing normally needs no free disk space.
+func (w *writer) getSegmentRoom(recordCount int) int64 {
 	footerSize := (w.active.recordCount+int64(recordCount))*footerBytesPerRecord +
 		int64(len(w.tails)*footerBytesPerShard+2*len(w.store.index.nodeState))
 	capacity := w.active.size
@@ -262,7 +276,7 @@ func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
 		// An entry's age counts from the start of its segment, which may be from a start with larger budgets.
 		capacity = min(capacity, w.store.options.SegmentSize)
 	}
-	return w.active.dataSize == 0 || w.active.dataSize+int64(frameSize)+min(footerSize+1, capacity/2) <= capacity
+	return (capacity - w.active.dataSize - min(footerSize+1, capacity/2)) &^ (disk.BlockSize - 1)
 }
 
 func (w *writer) rollOver() error {
