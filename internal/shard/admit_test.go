@@ -129,9 +129,13 @@ func TestStartTasks_AlternatesBetweenALightClientAndALongBacklog(t *testing.T) {
 
 // submitPayment submits a put with an idempotency key, whose size is 1.
 func (g *testGroup) submitPayment(idempotencyKey, value string, timeoutMs uint32) {
+	g.submitDatedPayment(idempotencyKey, value, timeoutMs, 0)
+}
+
+func (g *testGroup) submitDatedPayment(idempotencyKey, value string, timeoutMs uint32, retryDeadlineMs uint64) {
 	task := new(Task)
 	message := newTestTask(value).Request
-	message.Idempotency = &onelogv1.Idempotency{Key: []byte(idempotencyKey)}
+	message.Idempotency, message.RetryDeadlineMs = &onelogv1.Idempotency{Key: []byte(idempotencyKey)}, retryDeadlineMs
 	task.Initialize(1, 1, message)
 	task.Size, task.ArrivedAt, task.TimeoutMs = 1, g.elapsedMilli, timeoutMs
 	g.hosts[1].replica.SubmitTask(task)
@@ -183,6 +187,45 @@ func TestStartTasks_StartsRetryInThePositionOfItsAbandonedOriginal(t *testing.T)
 	responses := g.hosts[1].responses
 	require.Len(t, responses, 3)
 	require.Equal(t, request.ReasonAbandoned, responses[0].Error.GetReason())
+	require.Equal(t, request.Applied, responses[2].Outcome)
+	require.Equal(t, minJoinCount, leader.GetTaskCount())
+}
+
+// The retry deadline of the repeat has passed, so its own evaluation refuses it.
+func TestSubmitTask_GivesNoCallAResponseForAnotherRetryDeadline(t *testing.T) {
+	for _, originalState := range []string{"queued", "proposed and abandoned", "abandoned with a retry"} {
+		t.Run(originalState, func(t *testing.T) {
+			g, leader := newBackloggedGroup(t, 300)
+			switch originalState {
+			case "proposed and abandoned":
+				leader.StartTasks(1)
+				g.elapsedMilli += 301
+			case "abandoned with a retry":
+				g.elapsedMilli += 301
+				g.submitPayment("original", "value", 0)
+			}
+			g.submitDatedPayment("original", "value", 0, 1)
+			g.runTasks(leader, testQuotaBytes)
+			responses := g.hosts[1].responses
+			require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, responses[len(responses)-1].Error.GetCode())
+			require.Equal(t, request.Applied, responses[len(responses)-minJoinCount-1].Outcome)
+			require.Zero(t, leader.GetTaskCount())
+		})
+	}
+}
+
+func TestStartTasks_StartsAnotherCallInThePositionOfAbandonedOnes(t *testing.T) {
+	g, leader := newBackloggedGroup(t, 300)
+	for _, retryDeadlineMs := range []uint64{1, leader.getTime() + 10_000} {
+		g.elapsedMilli += 301
+		g.submitDatedPayment("original", "value", 300, retryDeadlineMs)
+	}
+	g.runTasks(leader, 1)
+	responses := g.hosts[1].responses
+	require.Len(t, responses, 3)
+	for _, response := range responses[:2] {
+		require.Equal(t, request.ReasonAbandoned, response.Error.GetReason())
+	}
 	require.Equal(t, request.Applied, responses[2].Outcome)
 	require.Equal(t, minJoinCount, leader.GetTaskCount())
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -26,7 +27,7 @@ func (s *Shard) joinOriginal(task *Task) bool {
 		}
 		return false
 	}
-	if !isSameWrite(original.Request, task.Request) {
+	if !isSameWrite(original.Request, task.Request) || !s.dropOtherCalls(original, task) {
 		return false
 	}
 	task.nextRetry, original.nextRetry = original.nextRetry, task
@@ -36,6 +37,24 @@ func (s *Shard) joinOriginal(task *Task) bool {
 func isSameWrite(first, second *onelogv1.Request) bool {
 	return first.Idempotency.EqualVT(second.Idempotency) && first.MaxResultSize == second.MaxResultSize &&
 		slices.EqualFunc(first.Operations, second.Operations, (*onelogv1.Operation).EqualVT)
+}
+
+// dropOtherCalls ends the abandoned retries of original that have another retry deadline than task, and reports whether no
+// such task can be evaluated. The deadline decides whether a stored result is definite, so each one needs its own evaluation.
+func (s *Shard) dropOtherCalls(original, task *Task) bool {
+	now := s.host.GetElapsedMilli()
+	isOtherCall := func(other *Task) bool {
+		return other.Request.RetryDeadlineMs != task.Request.RetryDeadlineMs || other.Request.RetryTimeEpoch != task.Request.RetryTimeEpoch
+	}
+	// All retries of an original belong to one call.
+	for retry := original.nextRetry; retry != nil && isOtherCall(retry); retry = original.nextRetry {
+		if !retry.IsAbandoned(now) {
+			return false
+		}
+		original.nextRetry, retry.nextRetry = retry.nextRetry, nil
+		s.finishTask(retry, request.NewRefusal(0, request.NewAbandonedError()))
+	}
+	return !isOtherCall(original) || original.response == nil && original.IsAbandoned(now)
 }
 
 func (s *Shard) addOriginal(task *Task) {

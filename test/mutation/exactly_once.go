@@ -20,6 +20,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded"}},
 	},
 	{
+		name:         "call_gets_response_for_another_deadline",
+		replacements: []replacement{{"internal/shard/join.go", " || !s.dropOtherCalls(original, task)", ""}},
+		tests:        []testName{{"internal/shard", "TestSubmitTask_GivesNoCallAResponseForAnotherRetryDeadline"}},
+	},
+	{
 		name:         "result_past_retention_is_definite",
 		replacements: []replacement{{"internal/router/call.go", "if response.IsPastRetention {", "if false {"}},
 		tests:        []testName{{"internal/server", "TestResultPastItsRetention_IsDefiniteOnlyWithoutAnUnknownAttempt"}},
