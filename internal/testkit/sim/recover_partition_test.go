@@ -41,6 +41,8 @@ func TestRecover_FencesRunningNodesThroughASingleLink(t *testing.T) {
 		s.healNetwork()
 		s.fabric.Partition(getHosts(lost[1:]...), getHosts(survivors...))
 		s.fabric.Partition(getHosts(lost[0]), getHosts(s.getOtherNodes(append(lost, follower)...)...))
+		// The controller would otherwise use that survivor as a relay.
+		s.fabric.Partition(getHosts(follower), getHosts(s.getOtherNodes(append(lost, follower)...)...))
 		s.waitUntilFenced(3*transport.ResponseTimeout, lost[0])
 		s.waitUntilFenced(time.Duration(len(lost)+1)*time.Second, lost...)
 		s.healNetwork()
