@@ -246,6 +246,12 @@ func (n *Node) IsReady() bool {
 	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && current.store.health.fault.Load() == nil && n.LoadRoutingTopology() != nil
 }
 
+// HasClusterTime reports whether GetClusterTime returns more than the node's own wall clock.
+func (n *Node) HasClusterTime() bool {
+	s := n.phase.Load().store
+	return s != nil && s.getClusterTime(s.transport.GetElapsedMilli()) != 0
+}
+
 // IsMetadataLeader reports whether this node leads the metadata group.
 func (n *Node) IsMetadataLeader() bool {
 	s := n.phase.Load().store

@@ -34,6 +34,7 @@ func (echoNode) Submit(calls []node.Call) {
 	}
 }
 func (n echoNode) LoadTopology() *nodev1.Topology    { return n.topology }
+func (echoNode) HasClusterTime() bool                { return true }
 func (echoNode) GetClusterTime() uint64              { return uint64(time.Now().UnixMilli()) }
 func (n echoNode) SelectLoop() *eventloop.Loop       { return n.loop }
 func (echoNode) IsReady() bool                       { return true }

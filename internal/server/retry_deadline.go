@@ -6,6 +6,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -17,10 +18,19 @@ type retryDeadline struct {
 	remainingRenewalCount uint8
 }
 
+// getCallTime returns the cluster time from which calls are dated, or 0 while it is unknown. A wall clock that is ahead
+// would let a call outlast the result of its repeat. A shard refuses a call that is dated 0, and tells its own time.
+func (s *Server) getCallTime(topology *nodev1.Topology) uint64 {
+	if checksRetryDeadlines(topology) && !s.config.Node.HasClusterTime() {
+		return 0
+	}
+	return s.config.Node.GetClusterTime()
+}
+
 func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server, view *clusterView, shard uint32) {
 	if request.NeedsRetryDeadline(message) {
 		d.remainingRenewalCount = request.MaxRenewalCount
-		d.setDeadline(message, s, s.config.Node.GetClusterTime(), view.timeEpochs[shard].Load())
+		d.setDeadline(message, s, s.getCallTime(view.topology), view.timeEpochs[shard].Load())
 	}
 }
 

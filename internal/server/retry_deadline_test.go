@@ -3,6 +3,7 @@ package server_test
 import (
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,35 @@ func TestHTTP_CountsTheRetryDeadlineFromTheHeaders(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.InDelta(t, expectedMs, c.TakeWrites()[0].Request.RetryDeadlineMs, 500)
+	})
+}
+
+func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		node := c.Nodes[1]
+		shardTime := &onelogv1.ShardTime{TimeMs: node.GetClusterTime()}
+		node.ClockError.Store(int64(10 * time.Minute))
+		node.LacksClusterTime.Store(true)
+		var deadlines []uint64
+		c.SetHandler(func(a servertest.Attempt) {
+			response := &onelogv1.Response{Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1}}}
+			if deadlines = append(deadlines, a.Request.RetryDeadlineMs); a.Request.RetryDeadlineMs <= shardTime.TimeMs {
+				response = &onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, ShardTime: shardTime}}
+			}
+			a.Reply(response)
+		})
+		put, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://node1/v1/kv/key", nil)
+		require.NoError(t, err)
+		put.Header = http.Header{"Idempotency-Key": {"pay"}, "Idempotency-Retention": {"5s"}}
+		response, err := c.NewHTTPClient().Do(put)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.LessOrEqual(t, slices.Max(deadlines), shardTime.TimeMs+uint64(minRetryDuration.Milliseconds()))
+
+		routing, err := c.NewStub(1).GetRouting(t.Context(), &onelogv1.GetRoutingRequest{})
+		require.NoError(t, err)
+		require.Zero(t, routing.ClusterTimeMs)
 	})
 }
 

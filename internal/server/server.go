@@ -39,6 +39,7 @@ type Node interface {
 	Submit(calls []node.Call)
 	LoadTopology() *nodev1.Topology
 	GetClusterTime() uint64
+	HasClusterTime() bool
 	IsReady() bool
 	SelectLoop() *eventloop.Loop
 	CountRefusal(reason onelogv1.RefusalReason)

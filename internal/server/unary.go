@@ -71,8 +71,8 @@ func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingReques
 		routing = newRouting(topology)
 	}
 	k.server.bindRouting(ctx, topology, routing)
-	routing.Tentative = !k.server.config.Node.IsReady()
-	routing.ClusterTimeMs = k.server.config.Node.GetClusterTime()
+	routing.ClusterTimeMs = k.server.getCallTime(topology)
+	routing.Tentative = !k.server.config.Node.IsReady() || routing.ClusterTimeMs == 0
 	return routing, nil
 }
 

@@ -73,11 +73,13 @@ func (s *Server) loadView() *clusterView {
 
 func tracksImports(topology *nodev1.Topology) bool { return format.GetVersion(topology) >= 3 }
 
+func checksRetryDeadlines(topology *nodev1.Topology) bool { return format.GetVersion(topology) >= 3 }
+
 // newRouting converts a topology. It leaves the cluster time unset.
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	routing := &onelogv1.Routing{
 		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
-		TracksImports: tracksImports(topology), ChecksRetryDeadlines: format.GetVersion(topology) >= 3,
+		TracksImports: tracksImports(topology), ChecksRetryDeadlines: checksRetryDeadlines(topology),
 	}
 	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
 	isLost := make(map[uint32]bool)

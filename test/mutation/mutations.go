@@ -36,6 +36,11 @@ func shiftFlushedIndex(statement string) []replacement {
 
 var mutations = append([]mutation{
 	{
+		name:         "wall_clock_dates_call",
+		replacements: []replacement{{"internal/server/retry_deadline.go", "&& !s.config.Node.HasClusterTime()", "&& false"}},
+		tests:        []testName{{"internal/server", "TestNodeWithoutClusterTime_DatesNoCallByItsWallClock"}},
+	},
+	{
 		name: "acknowledge_before_sync",
 		replacements: []replacement{
 			// Only WaitDurable, which flushes use, still waits.

@@ -8,7 +8,7 @@ import resource
 
 from cluster import format_path
 from known_fleet import IS_CONTROL, Fleet, require_setup, run_main
-from storage_common import find_partition_key
+from partition_keys import find_partition_key
 
 FLAGS = ["--cpus", "2", "--workers", "1", "--memory-budget", "1GiB", "--memtable-budget", "128MiB",
          "--log-segment-size", "512KiB", "--log-replay-budget", "64MiB"]

@@ -95,6 +95,8 @@ type Node struct {
 	Registry *prometheus.Registry
 	// ClockError is added to the node's cluster time, and makes it not ready.
 	ClockError atomic.Int64
+	// LacksClusterTime declares the cluster time to be the node's own wall clock.
+	LacksClusterTime atomic.Bool
 	// RefusalCounts has the refusals that the server has reported, by reason.
 	RefusalCounts [request.ReasonCount]atomic.Uint64
 
@@ -123,6 +125,9 @@ func (n *Node) LoadTopology() *nodev1.Topology { return n.cluster.Topology.Load(
 func (n *Node) GetClusterTime() uint64 {
 	return uint64(time.Now().Add(ClockOffset + time.Duration(n.ClockError.Load())).UnixMilli())
 }
+
+// HasClusterTime implements server.Node.
+func (n *Node) HasClusterTime() bool { return !n.LacksClusterTime.Load() }
 
 // CountRefusal implements server.Node.
 func (n *Node) CountRefusal(reason onelogv1.RefusalReason) { n.RefusalCounts[reason].Add(1) }
