@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 // foreignModeBits are the permissions of the group and of other users.
@@ -17,7 +19,7 @@ func RestrictDirectory(path string) error {
 	if info, err := os.Stat(filepath.Join(path, identityName)); err == nil && info.Mode()&foreignModeBits != 0 {
 		failure = restrictFile(path)
 	}
-	for _, name := range []string{LockName, identityName, topologyName, damagedName, discardName, preparedJoinName} {
+	for _, name := range []string{LockName, identityName, topologyName, identityName + disk.CopySuffix, topologyName + disk.CopySuffix, damagedName, formerNodesName, discardName, preparedJoinName} {
 		failure = errors.Join(failure, restrictFile(filepath.Join(path, name)))
 	}
 	for _, name := range []string{LogName, TablesName} {
