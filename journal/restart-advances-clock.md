@@ -13,9 +13,22 @@ so a process of an earlier release or another store invalidates it.
 
 **A mistake on the way.** At a start of all nodes, the first node continued a clock that was ahead, and rebooted nodes then took it. The first node now starts no later than the wall clocks.
 
-**What remains.** A reboot loses the marker.
+**Reboots.** A reboot or a new container loses the marker, and the script still ended its lease after 22.0 s with the markers deleted. So each node stores how far each peer's clock is
+ahead of its own, and subtracts that lead from the peer's clock at a start. No clock advances in a restart, so by induction the result is no later than the node's former clock.
+A peer that has restarted since may have lost its lead, for example in a reboot of all nodes, and subtracting it would set the cluster back. That lead counts only as far as the own wall clock confirms it, and so
+does a negative one, which delay can imitate. A copyset measures no other nodes. If only such nodes run, it starts no later than the median of its wall clocks.
 
-**Cost.** Two atomic stores per 100 ms. A restart no longer corrects a steady clock that is less than 10 s off, which `accept-clock` does.
+| Rejected option | Reason |
+|---|---|
+| Start no later than the own wall clock | A wall clock is least reliable just after a boot, and every late one would set a clock back for hours |
+| Store the difference from the wall clock | The same |
+| Keep the leads in the log's node state | Earlier releases would read them as sightings |
+
+**What cannot be fixed.** A rebooted node none of whose measured peers has kept running has no clock that measured the outage. It believes the wall clocks, as a start of all nodes does.
+A lead is as exact as a sample, so it can be short by the network's least delay, and it is stored half a second after it changes.
+
+**Cost.** Two atomic stores per 100 ms, and one small synced file whenever a lead rises by 2 ms or falls by 100 ms. A node that was rebooting while `accept-clock` set a peer back starts late by that step. A restart no longer corrects a steady clock that is less than 10 s off, which `accept-clock` does.
 
 **Tests.** `TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges` has its original fault again, beside the milder one. `TestTTL_IsNotShortenedWhenAllReplicasRestartAmongLaterClocks`,
+`TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks`, `TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks`,
 `TestRollingRestart_SpreadsNoLateClock` and `TestSteadyOffset_IsKeptOnlyThroughBootsOfOneLogInThisRelease` are new.

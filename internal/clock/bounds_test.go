@@ -67,7 +67,8 @@ func TestTTLMargin_CoversThePendingSlew(t *testing.T) {
 
 func TestCluster_StartsFromTheEarliestPeerThatAgreesAndNotFromItsWallClock(t *testing.T) {
 	c := NewCluster()
-	c.UpdateOffsets(Samples{Wall: -8000, PeerSteady: []int64{-hourMs, 0, 8000, 8000, 8000}, NodeCount: 6, IsComplete: true})
+	peers := []int64{-hourMs, 0, 8000, 8000, 8000}
+	c.UpdateOffsets(Samples{Wall: -8000, PeerSteady: peers, FormerSteady: peers, NodeCount: 6, IsComplete: true})
 	steady, _ := c.GetSteadyOffset()
 	require.Zero(t, steady)
 }

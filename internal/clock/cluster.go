@@ -34,6 +34,8 @@ type Samples struct {
 	Wall int64
 	// PeerSteady are steady clocks, and PeerWall the wall clocks of peers that have none.
 	PeerSteady, PeerWall []int64
+	// FormerSteady has this node's steady clock before its start, by each peer in PeerSteady that it has kept measuring.
+	FormerSteady []int64
 	// NodeCount includes this node, and the peers without a sample.
 	NodeCount int
 	// IsComplete is set if every reachable peer has a sample.
@@ -190,11 +192,17 @@ func (c *Cluster) continueSteadyClock(decided int64, samples Samples) int64 {
 			return previous
 		}
 	}
+	candidates := samples.FormerSteady
+	if len(candidates) == 0 && len(samples.PeerSteady)+len(c.reportedOffsets) > 0 {
+		// The running nodes may all be ahead of this one, and only the wall clocks of the starting ones can show that.
+		wall, _ := selectMedian(append(samples.PeerWall, samples.Wall), 0)
+		candidates = append([]int64{wall}, samples.PeerSteady...)
+	}
 	// The previous process may have been in a slower majority.
 	steady := decided
-	for _, peer := range samples.PeerSteady {
-		if IsAgreement(peer, decided) {
-			steady = min(steady, peer)
+	for _, candidate := range candidates {
+		if IsAgreement(candidate, decided) {
+			steady = min(steady, candidate)
 		}
 	}
 	return steady

@@ -43,8 +43,12 @@ func (s *store) attachSteadyStore() {
 // A node without other peers stays connected, or it would miss a step of cluster time
 // and give the previous time to the next nodes that start.
 func (s *store) requireTimeSources() {
+	staysConnected := len(s.selectTimeSources(false)) > 0
 	for _, nodeID := range s.selectTimeSources(true) {
-		s.transport.GetPeer(nodeID).Require()
+		peer := s.transport.GetPeer(nodeID)
+		if peer.Require(); !staysConnected {
+			peer.MarkTimeSource()
+		}
 	}
 	s.startJob(func() {
 		for clock.Sleep(s.ctx, transport.RequirementDuration/2) == nil {

@@ -23,6 +23,8 @@ const (
 	damagedName = "damaged"
 	// formerNodesName holds the nodes of the last topology with which a fenced store has served.
 	formerNodesName = "former-nodes"
+	// clockLeadsName holds the result of transport.Transport.EncodeClockLeads.
+	clockLeadsName = "clock-leads"
 	// discardName exists while a store is being created or erased. A start that
 	// finds it deletes the store, which makes both steps atomic.
 	discardName = "discard"
@@ -110,7 +112,7 @@ func (d directory) eraseStore() error {
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
 		return err
 	}
-	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix, damagedName, formerNodesName); err != nil {
+	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix, damagedName, clockLeadsName, formerNodesName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)

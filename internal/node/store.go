@@ -127,6 +127,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	}
 
 	s.startClientLoops()
+	s.keepClockLeads()
 	s.requireTimeSources()
 	s.transport.SetDialing(false)
 	s.queryAllTopologies()

@@ -104,13 +104,17 @@ func (t *Transport) readFrameTime() (int64, Flags) {
 
 func (t *Transport) updateClusterClock(tick int64) {
 	samples := clock.Samples{Wall: t.GetWallOffset(), NodeCount: 1, IsComplete: t.HasAttemptedAll()}
-	_, isStarted := t.clusterClock.GetSteadyOffset()
+	steady, isStarted := t.clusterClock.GetSteadyOffset()
 	for _, peer := range t.ListPeers() {
 		peer.mutex.Lock()
 		c := peer.connection.Load()
 		isConnected := c != nil
 		isContradicted := peer.clock.handleTick(tick, isConnected)
 		estimate := peer.clock
+		if isStarted && isConnected && estimate.isCurrent && estimate.isSteady {
+			peer.clockLead.addSample(estimate.offset-steady, c.remote.position.BootID)
+		}
+		lead := peer.clockLead
 		peer.mutex.Unlock()
 		if isContradicted {
 			t.config.Logger.Warn("the frames of a peer are late; reconnecting", "peer_node_id", peer.nodeID, "delay_ms", estimate.offset-estimate.frameOffset)
@@ -133,6 +137,9 @@ func (t *Transport) updateClusterClock(tick int64) {
 			samples.IsComplete = samples.IsComplete && !isConnected
 		case estimate.isSteady:
 			samples.PeerSteady = append(samples.PeerSteady, estimate.offset)
+			if !isStarted && !peer.isTimeSource.Load() {
+				samples.FormerSteady = append(samples.FormerSteady, lead.getFormerOffset(estimate.offset, peer.registeredBootID.Load(), samples.Wall))
+			}
 		default:
 			samples.PeerWall = append(samples.PeerWall, estimate.offset)
 		}

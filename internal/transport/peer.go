@@ -25,12 +25,14 @@ type Peer struct {
 	attempted     atomic.Bool
 	dialing       atomic.Bool
 	requiredUntil atomic.Int64
+	isTimeSource  atomic.Bool
 
 	// mutex guards the fields below, and orders the OnPeerChange calls.
 	mutex sync.Mutex
 	// sightings has the latest one last.
 	sightings []sighting
 	clock     peerClock
+	clockLead clockLead
 	losses    lossStreak
 }
 

@@ -23,13 +23,23 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "restart_advances_steady_clock",
-		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, peer)", ""}},
+		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, candidate)", ""}},
 		tests:        []testName{{"internal/clock", "TestCluster_StartsFromTheEarliestPeerThatAgreesAndNotFromItsWallClock"}},
 	},
 	{
 		name:         "marker_keeps_no_steady_clock",
 		replacements: []replacement{{"internal/clock/cluster.go", "c.store.SaveSteadyOffset(offset)", ""}},
-		tests:        []testName{nameSimulationTest("TestRollingRestart_SpreadsNoLateClock")},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks")},
+	},
+	{
+		name:         "reboot_ignores_clock_leads",
+		replacements: []replacement{{"internal/node/store.go", "s.keepClockLeads()", ""}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks")},
+	},
+	{
+		name:         "copyset_takes_later_time",
+		replacements: []replacement{{"internal/node/clock.go", "peer.MarkTimeSource()", ""}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks")},
 	},
 	{
 		name:         "ttl_ignores_later_slew",

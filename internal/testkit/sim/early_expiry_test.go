@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
 	"github.com/dorellpay/onelog/internal/transport"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // requireFullTTL puts a token, calls afterPut, and requires that the token expires, but not before its TTL.
@@ -108,18 +111,75 @@ func TestTTL_IsNotShortenedWhenAllReplicasRestartAmongLaterClocks(t *testing.T) 
 	})
 }
 
-func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
+func TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.stopWorkload()
 		time.Sleep(4 * time.Second)
-		setClocks(-8*time.Second, s.nodes[4])
+		setClocks(8*time.Second, s.nodes[:2]...)
 		s.acceptWallClocks()
-		time.Sleep(time.Second)
-		for _, machine := range s.nodes {
-			machine.crashProcess(simdisk.ProcessCrash)
-			machine.startProcess()
-			s.waitUntilHealthy()
-		}
-		require.InDelta(s.t, time.Now().UnixMilli(), s.nodes[0].requireStatus().ClusterTimeMs, 500)
+		time.Sleep(2 * time.Second)
+		s.requireFullTTL(func() {
+			s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
+			// No clock is left with the earlier time.
+			setClocks(8*time.Second, s.nodes...)
+			s.startNodes()
+		})
 	})
+}
+
+// The nodes of two copysets do not measure each other's clocks.
+func TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks(t *testing.T) {
+	for name, fault := range map[string]struct {
+		mode       simdisk.CrashMode
+		wallOffset time.Duration
+	}{"reboot": {simdisk.PowerLoss, 0}, "restart with later wall clocks": {simdisk.ProcessCrash, 8 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount = 6, 3
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				time.Sleep(2 * transport.RequirementDuration)
+				listHosts := func(shards ...uint32) []*simNode {
+					return slices.DeleteFunc(slices.Clone(s.nodes), func(machine *simNode) bool {
+						return !slices.ContainsFunc(machine.requireStatus().Replicas, func(replica *nodev1.ReplicaStatus) bool { return slices.Contains(shards, replica.ShardId) })
+					})
+				}
+				copyset, peers := listHosts(testedShard), listHosts(testedShard, keyspace.MetadataShard)
+				require.Less(s.t, len(peers), len(s.nodes))
+				setClocks(8*time.Second, s.nodes...)
+				setClocks(0, peers...)
+				s.acceptWallClocks()
+				time.Sleep(2 * time.Second)
+				s.requireFullTTL(func() {
+					s.crashNodes(fault.mode, peers...)
+					setClocks(fault.wallOffset, peers...)
+					for _, machine := range copyset {
+						machine.startProcess()
+					}
+					time.Sleep(5 * time.Second)
+					s.startNodes()
+				})
+			})
+		})
+	}
+}
+
+func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
+	for name, mode := range map[string]simdisk.CrashMode{"restart": simdisk.ProcessCrash, "reboot": simdisk.PowerLoss} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				time.Sleep(4 * time.Second)
+				setClocks(-8*time.Second, s.nodes[4])
+				s.acceptWallClocks()
+				time.Sleep(2 * time.Second)
+				for _, machine := range s.nodes {
+					machine.crashProcess(mode)
+					machine.startProcess()
+					s.waitUntilHealthy()
+				}
+				require.InDelta(s.t, time.Now().UnixMilli(), s.nodes[0].requireStatus().ClusterTimeMs, 500)
+			})
+		})
+	}
 }

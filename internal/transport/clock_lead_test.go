@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockLead_YieldsNoLaterClockThanTheFormerOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		peer, lead, wall, expected int64
+		peerBootID                 uint64
+	}{
+		"the peer is ahead":                     {peer: 8000, lead: 8000},
+		"the wall clock is ahead too":           {peer: 8000, lead: 8000, wall: 8000},
+		"the peer has restarted with its lead":  {peer: 8000, lead: 8000, peerBootID: 1},
+		"the peer has restarted without it":     {lead: 8000, peerBootID: 1},
+		"the wall clock is late":                {wall: -8000},
+		"the wall clock disagrees":              {peer: 8000, lead: 8000, wall: 3_600_000, peerBootID: 1},
+		"the peer is behind":                    {peer: -8000, lead: -8000},
+		"delay has imitated that":               {lead: -700},
+		"the wall clock cannot confirm the lag": {peer: -8000, lead: -8000, wall: 3_600_000, expected: -8000},
+	} {
+		lead := clockLead{leadMs: test.lead}
+		require.Equal(t, test.expected, lead.getFormerOffset(test.peer, test.peerBootID, test.wall), name)
+	}
+}
+
+func TestClockLeads_SurviveEncodingForKnownNodesAndMeasurableDifferences(t *testing.T) {
+	config := Config{ResolveAddress: func(nodeID uint32) string { return map[bool]string{true: "host"}[nodeID < 6] }}
+	source, target := &Transport{config: config}, &Transport{config: config}
+	for nodeID, leadMs := range map[uint32]int64{1: maxLeadRiseMs, 2: -maxLeadFallMs, 3: 2, 4: -8000, 5: 3_600_000, 6: 8000} {
+		source.GetPeer(nodeID).clockLead.addSample(leadMs, 7)
+	}
+	encoded := source.EncodeClockLeads()
+	require.NoError(t, target.LoadClockLeads(encoded))
+	leads := map[uint32]clockLead{}
+	for _, peer := range target.ListPeers() {
+		leads[peer.nodeID] = peer.clockLead
+	}
+	require.Equal(t, map[uint32]clockLead{3: {2, 7}, 4: {-8000, 7}}, leads)
+	require.Error(t, target.LoadClockLeads(encoded[:len(encoded)-1]))
+}
