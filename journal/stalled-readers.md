@@ -9,5 +9,6 @@
 **Rejected.** A small `SO_SNDBUF` would also limit the bytes in flight, and so the throughput over long distances.
 
 **Cost.** A large response takes more system calls, which was not measured. A node still needs 2 s to recognize a stalled reader, so a new one can wait for a few such rounds.
+The kernel also no longer takes a whole response at once, so the HTTP transfer limit of 30 s and the drain of 2 s now cut off slow readers. An independent check by a model saw that for 1 MiB at 25 KB/s, and at 150 KB/s during a stop.
 
 **Test.** `TestAccept_BuffersNoLargeResponseForAClientThatReadsNothing`.
