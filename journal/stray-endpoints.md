@@ -21,6 +21,9 @@ beside one good endpoint then stopped the client. [A refused certificate](refusi
 
 A cluster that lists the other's addresses gets their votes while they are silent, unless its controller has met the other cluster there. So the cluster ID is still the only complete check.
 
+`test/repro/listed_addresses_select_stray_endpoint.py` shows that: the repeat of a payment is applied in an old cluster that was down while two of its machines became a new one. The client and the old cluster observe exactly what they do
+when two of five nodes are paused and the endpoints are those two and one more. Requests must succeed then, so no count can refuse the one case and accept the other.
+
 ## Cost
 
 Endpoints that are not the nodes' registered addresses, such as load balancers, removed nodes and empty ones, count only while they answer. If half of the endpoints are such and are down,
