@@ -50,7 +50,13 @@ for a second. The second is reported after 4 s below the lowest floor, and only 
 After its faults, the random simulation trusted every waiting replica of a shard in which half of the voters reported no replica. That included starting nodes and any cause of the wait.
 It now trusts a replica only if its machine has lost the marker, half of the other voters have lost their stores, and the wait names exactly those. The seeds 24, 34, 52, 55, 69 and 111 met that condition at the time.
 
-The consensus simulator trusted every waiting replica of any shard whose membership had ever changed. It now trusts only a comparison that lacks answers while half of the other voters are placeholders.
+The consensus simulator trusted every waiting replica of any shard whose membership had ever changed. It now trusts only a comparison that lacks answers while half of the other voters are placeholders, and a floor that is a learner's log.
+
+## An answer outlived its membership
+
+The stricter simulator found this at once, as with seed 256148. A replica asked each voter only until it had answered. If the shard then removed a silent voter, the replica kept counting by the old membership,
+and waited beside a leader until a connection changed. It now asks again when a leader writes to it, or when a pre-vote shows that the sender's log has grown. That is safe: the new answer replaces the old one,
+which is the state that the loss of the old one would have left. A waiting replica costs its leader up to one small log record per 200 ms. `TestComparison_AsksAVoterAgainAfterARemoval` has both cases.
 
 Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*`, `TestComparison_ReportsAFloorThatNoCandidateReaches`,
 `TestRemoval_WithoutEvidenceIsAWaitThatTrustDiskEnds` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.

@@ -155,8 +155,8 @@ func (g *Group) handleActivationMessage(link Link, m *wire.Message) {
 		}
 	default:
 		g.recordWitness(link.GetNodeID(), m.Kind)
-		// All voters that this replica knows may have been replaced.
-		if c := g.activation.comparison; c != nil && IsFromLeader(m.Kind) && c.answers[m.From].term == 0 {
+		// The voters that this replica knows may have been replaced, also since the sender's answer.
+		if c := g.activation.comparison; c != nil && (IsFromLeader(m.Kind) || c.isAnswerOutdated(m)) {
 			g.requestAnswer(&nodev1.Member{ReplicaId: m.From, NodeId: link.GetNodeID(), StoreId: link.GetLiveStoreID()})
 		}
 	}

@@ -237,6 +237,22 @@ func TestComparison_AsksALeaderThatItsMembershipLacks(t *testing.T) {
 	require.True(t, g.runComparison(r, deliverAll))
 }
 
+// Nodes 4 and 5 answer no comparison, so the answers of the others suffice only after the removal of one.
+func TestComparison_AsksAVoterAgainAfterARemoval(t *testing.T) {
+	for name, sendMessage := range map[string]func(g *testGroup){
+		"heartbeat": func(g *testGroup) { g.hosts[1].replica.Audit() },
+		"pre-vote":  func(g *testGroup) { g.startCampaign(2) },
+	} {
+		g := newLedGroupOfFive(t)
+		r := g.rollBack(3, len(g.hosts[3].records))
+		require.False(t, g.runComparison(r, connectNodes(1, 2, 3)))
+		require.NoError(t, removeMember(g.hosts[1].replica, 5))
+		g.runUntilIdle(connectNodes(1, 2, 4, 5))
+		sendMessage(g)
+		require.True(t, g.runComparison(r, connectNodes(1, 2, 3)), name)
+	}
+}
+
 // passFloorTimeout runs the ticks after which a replica has the lowest floor.
 func (g *testGroup) passFloorTimeout(r *Group, isDelivered func(wire.Message) bool) {
 	for range floorTimeoutTicks + 2*stableTicks {

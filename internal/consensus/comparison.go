@@ -158,6 +158,12 @@ func (g *Group) tickComparison() {
 	g.advanceComparison()
 }
 
+// isAnswerOutdated reports a pre-vote from a voter whose log has grown since its answer.
+func (c *comparison) isAnswerOutdated(m *wire.Message) bool {
+	received, found := c.answers[m.From]
+	return found && m.Kind == kindPreVote && received.end.compare(logEnd{m.LogTerm, m.Index}) < 0
+}
+
 // findHighestAnswer returns an answer with the highest term, its leader's if there is one.
 func (c *comparison) findHighestAnswer() (highest answer) {
 	for _, candidate := range c.answers {

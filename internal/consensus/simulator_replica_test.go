@@ -93,8 +93,11 @@ func (w *simWorker) startReplica(model *shardModel) {
 	}
 }
 
-// isDocumentedWait reports a comparison that can never end, because half of the other voters are placeholders.
+// isDocumentedWait reports a floor that is the log of a learner, or a comparison for which half of the other voters are placeholders.
 func (r *simReplica) isDocumentedWait() bool {
+	if g := r.group; g.describeFloorWait() != "" {
+		return slices.ContainsFunc(r.model.membership.Members, func(m *nodev1.Member) bool { return m.Learner && m.NodeId == g.activation.floorNodeID })
+	}
 	otherCount, placeholderCount := 0, 0
 	for _, voter := range r.model.membership.Members {
 		if !voter.Learner && voter.ReplicaId != r.id {
