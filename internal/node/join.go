@@ -164,12 +164,15 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 			return fmt.Errorf("%w: the fenced store may have writes that the cluster lacks, and the controller's release does not compare them; upgrade its node", consensus.ErrRefused)
 		}
 		n.config.Logger.Info("erasing the damaged store")
-		current.fenced.close()
-		// Without its log the store cannot run again, and the marker gets room on a full disk.
-		if err := n.directory.clearSubdirectory(LogName); err != nil {
-			return err
+		// The marker comes first, because the controller keeps a fenced store that a partial erasure has made unreadable.
+		err := n.directory.writeFile(discardName, nil)
+		if current.fenced.close(); err != nil {
+			// The store does not run again, and without its log the marker gets room on a full disk.
+			if err = n.directory.clearSubdirectory(LogName); err == nil {
+				err = n.directory.writeFile(discardName, nil)
+			}
 		}
-		if err := n.directory.writeFile(discardName, nil); err != nil {
+		if err != nil {
 			return err
 		}
 		n.requestReload(&nodev1.Identity{})

@@ -44,6 +44,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{{"internal/shard", "TestGetStatus_ReportsTheLastWriteBeforeAndAfterItIsApplied"}},
 	},
 	{
+		name:         "log_erased_before_the_discard_marker",
+		replacements: []replacement{{"internal/node/join.go", "err := n.directory.writeFile(discardName, nil)", "err := consensus.ErrRefused"}},
+		tests:        []testName{nameSimulationTest("TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure")},
+	},
+	{
 		name:         "earlier_recovery_wins",
 		replacements: []replacement{{"internal/backup/fence.go", "raiseVersion(topology.Version)", "topology.Version + planner.RecoveryGap"}},
 		tests:        []testName{nameSimulationTest("TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes")},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,5 +159,21 @@ func TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery(t *testing.T) {
 		s.requireLinearizableValue(key, "new", others...)
 		s.loseMajority(unnamed)
 		unnamed.startProcess()
+	})
+}
+
+// A fenced store that cannot be read waits for an operator, so an interrupted erasure must not leave one.
+func TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure(t *testing.T) {
+	runIdleCluster(t, newOptions().keepMarkers(), func(s *simulation) {
+		lost := s.nodes[2:]
+		s.crashNodes(simdisk.ProcessCrash, lost...)
+		s.monitor.allowRecovery(lost...)
+		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+		crashed := lost[0].crashAtOperation(1, func(path string) bool { return strings.HasSuffix(path, "discard.tmp") }, simdisk.ProcessCrash)
+		s.startNodes()
+		s.waitForEvent(crashed, "a crash before the discard marker")
+		s.monitor.allowRecovery()
+		s.startNodes()
+		s.waitUntilHealthy()
 	})
 }
