@@ -31,7 +31,7 @@ A node refuses to erase a fenced store for a controller that has not compared it
 Keeping unreadable stores had a side effect. An erasure deleted the log before it wrote its marker, so a crash between the two left a store that waited for an operator. The marker now comes first, unless
 the disk is full (`TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure`).
 
-**What remains.** The new voters must be unfenced nodes, so `recover` cannot use kept stores once every other node has lost its disk. Two histories with writes cannot be merged. A fenced node of release 651ab25 reports no last write, so any later entry keeps its store, and that release's controller still erases such a node.
+**What remains.** Two histories with writes cannot be merged. A fenced node of release 651ab25 reports no last write, so any later entry keeps its store, and that release's controller still erases such a node.
 
 **Cost.** A lost node with a write that no survivor had, even an unacknowledged one, is not rebuilt until an operator acts. One comparison per applied entry, and two numbers per shard state.
 

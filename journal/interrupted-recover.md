@@ -24,7 +24,7 @@ The fence's topology also excluded every store that had joined since.
 | Read fenced stores, and check before storing | Chosen |
 
 **What remains.** If the command dies between two nodes' writes of the fence, and the lost nodes serve while all nodes with the fence are down, they stop when one returns. The shards are then unavailable
-until `recover` is repeated. The new voters must be unfenced nodes, so the command refuses if none runs. A store that an earlier release has fenced stays unreadable.
+until `recover` is repeated. If no unfenced node runs, the command [adds empty ones](only-fenced-stores-remain.md). A store that an earlier release has fenced stays unreadable.
 
 **Cost.** One more round of calls, which takes 1 s if the lost nodes hang. A fenced node replays its log once more.
 

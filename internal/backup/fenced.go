@@ -18,6 +18,8 @@ type recoverySurvey struct {
 	candidates [][]candidate
 	// unfencedNodes still run an excluded store.
 	unfencedNodes []*nodev1.NodeDescriptor
+	// emptyNodes are shown as running, but have yet to join.
+	emptyNodes []*nodev1.NodeDescriptor
 }
 
 // takeRecoverySurvey also polls the nodes that only the fenced stores know. They may have joined since the fence was planned.

@@ -117,6 +117,9 @@ func Recover(ctx context.Context, client *cluster.Client, options RecoveryOption
 		if err := planned.survey.stopUnfencedStores(ctx, client); err != nil {
 			return err
 		}
+		if err := planned.survey.joinEmptyNodes(ctx, client); err != nil {
+			return err
+		}
 		if recoveryID == 0 {
 			recoveryID = chooseRecoveryID(planned.survey.Survey)
 		}
@@ -140,6 +143,7 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 		if err != nil {
 			return err
 		}
+		survey.adoptEmptyNodes(options.LostNodeIDs)
 		isPlanSuperseded, err := detectSupersededPlan(ctx, client, survey.Survey)
 		if err != nil {
 			return err
@@ -190,7 +194,8 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		}
 		shard := ShardRecovery{ShardID: shardID, Source: SourceTopology, NodeIDs: chooseNodes(survey, shardID), isServing: isServing}
 		if len(shard.NodeIDs) == 0 {
-			return nil, fmt.Errorf("no running node can take shard %d; restore a backup into a new cluster", shardID)
+			return nil, fmt.Errorf("no running node can take shard %d; if a store is fenced, start an empty node at another node's address "+
+				"and do not name it as lost, and otherwise restore a backup into a new cluster", shardID)
 		}
 		if isServing {
 			if err := checkMajoritiesIntersect(shardID, report, shard.NodeIDs); err != nil {

@@ -49,6 +49,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure")},
 	},
 	{
+		name:         "fenced_stores_need_a_survivor",
+		replacements: []replacement{{"internal/backup/recover.go", "survey.adoptEmptyNodes(options.LostNodeIDs)", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_CopiesFencedStoresToEmptyNodesIfNoOtherStoreRemains/uninterrupted")},
+	},
+	{
 		name:         "earlier_recovery_wins",
 		replacements: []replacement{{"internal/backup/fence.go", "raiseVersion(topology.Version)", "topology.Version + planner.RecoveryGap"}},
 		tests:        []testName{nameSimulationTest("TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes")},

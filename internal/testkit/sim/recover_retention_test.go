@@ -177,3 +177,24 @@ func TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure(t *testing.T) {
 		s.waitUntilHealthy()
 	})
 }
+
+func TestRecover_CopiesFencedStoresToEmptyNodesIfNoOtherStoreRemains(t *testing.T) {
+	for name, interruptedMethod := range map[string]string{
+		"uninterrupted":    "",
+		"during_the_joins": nodev1.Node_Join_FullMethodName,
+		"after_the_joins":  nodev1.Node_BeginRecovery_FullMethodName,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForkedShard(t, func(*simulation, []byte) {}, func(s *simulation, key []byte) {
+				emptied := s.nodes[:2]
+				s.loseMajority(emptied...)
+				require.ErrorContains(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), emptied...), "start an empty node")
+				s.startNodes()
+				if interruptedMethod != "" {
+					s.interruptRecovery(interruptedMethod, emptied[1:], nil)
+				}
+				requireLostSideAfterRecovery(s, key)
+			})
+		})
+	}
+}
