@@ -69,8 +69,13 @@ func TestEngine_WritesNoWALFileAndNoUnflushedValue(t *testing.T) {
 	devtest.WaitUntil(c.t, "a write that is not flushed", func() bool {
 		value = []byte(rand.Text())
 		term := c.waitForStatus(1, isActive).Replicas[1].Term
-		c.putValue("key", string(value))
-		c.waitForStaleValue(1, "key", string(value))
+		// The parity of a frame with one sector of data equals that sector, so the record extends over three.
+		padded := string(value)
+		for len(padded) < 1024 {
+			padded += rand.Text()
+		}
+		c.putValue("key", padded)
+		c.waitForStaleValue(1, "key", padded)
 		status := c.waitForStatus(1, isActive)
 		require.Contains(t, status.Counters, "engine_wal_bytes")
 		require.Zero(t, status.Counters["engine_wal_bytes"])
