@@ -25,7 +25,8 @@ A further check by a model kept the first cluster down for the whole life of the
 
 The machine still knew better. Its marker in `/dev/shm` now keeps the cluster ID of the last store at the address, and a node without an identity reports it. If that is another cluster's,
 the controller records a reused address. The node also refuses the join by itself, because the old cluster may run an earlier release.
-`init`, `restore`, `node add`, `node set-address` and `node replace` are the operator's choice, so they copy the reported ID into the descriptor, which allows the join until the node is ready.
+`init`, `restore`, `node add`, `node set-address` and `node replace` are the operator's choice, so they copy the report into the descriptor. It includes that store's last boot, and so covers no later run of the other cluster.
+A first version erased the acceptance once the node was ready. That changed the topology of a new cluster by itself, and failed a test whenever another test had used its ports.
 The ID counts only for the boot that the marker names, because an earlier release runs stores without recording theirs.
 
 ## What cannot be fixed

@@ -51,7 +51,7 @@ The choice with which the cluster had last served was not always that one, becau
 
 A review by a model suspected that such a controller erases an upgraded node whose `log/` volume is not mounted. It does, as it does with its own release's nodes, but only after every shard has removed the store.
 With controllers of formats 1, 2 and 3, four of five real nodes were upgraded in turn without `log/`, ignoring `status --check`, which failed from the first. Two stores were erased, or three with format 1, and the shards then refused
-writes instead of removing another. With the volumes back, every acknowledged increment was read, and `node replace` made the cluster healthy.
+writes instead of removing another. With the volumes back, every acknowledged increment was read, and `node replace` made the cluster healthy. A later run with each of the three controllers erased the same number of stores, and lost no increment.
 
 Refusing the erasure was not built. The store is outdated by then and must be rebuilt anyway, and the node cannot prevent the removal.
 

@@ -286,7 +286,7 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 			return err
 		}
 		plan.Topology.SetAddresses(descriptor, nodeStatus.Node)
-		descriptor.IsAddressReused, descriptor.PreviousClusterId = false, nodeStatus.Node.PreviousClusterId
+		descriptor.IsAddressReused, descriptor.PreviousStore = false, nodeStatus.Node.PreviousStore
 		if request.AcceptsLocation && planner.NeedsRebuild(nodeStatus) {
 			descriptor.Location = nodeStatus.Node.Location
 		}

@@ -25,7 +25,7 @@ func (s *Survey) checkReplacement(descriptor *nodev1.NodeDescriptor) error {
 	if err := planner.CheckReplacement(descriptor, reported); err != nil || !planner.NeedsRebuild(reported) {
 		return err
 	}
-	return s.Topology.CheckPreviousCluster(descriptor, reported.Node.PreviousClusterId)
+	return s.Topology.CheckPreviousCluster(descriptor, reported.Node.PreviousStore)
 }
 
 // AcceptReplacement lets the controller rebuild a node in the empty or damaged

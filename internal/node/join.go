@@ -50,6 +50,14 @@ func getJoinIdentity(request *nodev1.JoinRequest) *nodev1.Identity {
 	}
 }
 
+// getPreviousStore returns nil if the machine knows no store at this address.
+func (n *Node) getPreviousStore() *nodev1.PreviousStore {
+	if clusterID := n.config.Marker.GetClusterID(); clusterID != 0 {
+		return &nodev1.PreviousStore{ClusterId: clusterID, BootId: n.config.Marker.GetPosition().BootID}
+	}
+	return nil
+}
+
 // checkJoin returns an error unless the node can execute request, or has done so.
 func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined bool, err error) {
 	identity := getJoinIdentity(request)
@@ -68,7 +76,7 @@ func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined
 		return false, fmt.Errorf(`%w: the cluster has not recorded the location %s; mount the node's volumes, or run "onelog node replace %d"`,
 			consensus.ErrRefused, *n.location.Load(), request.NodeId)
 	}
-	if err := request.Topology.CheckPreviousCluster(findDescriptor(request.Topology, request.NodeId), n.config.Marker.GetClusterID()); err != nil && !request.AcceptsLocation {
+	if err := request.Topology.CheckPreviousCluster(findDescriptor(request.Topology, request.NodeId), n.getPreviousStore()); err != nil && !request.AcceptsLocation {
 		return false, fmt.Errorf("%w: %w", consensus.ErrRefused, err)
 	}
 	return false, nil
@@ -88,6 +96,8 @@ func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev
 			request = prepared
 		}
 		n.config.Logger.Info("joining the cluster", "node_id", identity.NodeId, "cluster_name", identity.ClusterName)
+		// The new log changes the marker's boot, and a repeat after a crash must still be accepted.
+		n.config.Marker.SetClusterID(identity.ClusterId)
 		if err := n.createStore(context.WithoutCancel(ctx), identity, request); err != nil {
 			n.requestReload(&nodev1.Identity{})
 			return fmt.Errorf("create store: %w", err)

@@ -36,7 +36,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion,
 	}
 	if status.ClusterId == 0 {
-		status.Node.PreviousClusterId = config.Marker.GetClusterID()
+		status.Node.PreviousStore = n.getPreviousStore()
 	}
 	if current.store == nil {
 		return status, current.fenced.addStatus(ctx, status, includeReplicas)

@@ -20,12 +20,22 @@ var identityMutations = []mutation{
 	},
 	{
 		name:         "controller_ignores_previous_cluster",
-		replacements: []replacement{{"internal/cluster/planner/adoption.go", "n.status.GetNode().GetPreviousClusterId()) != nil", "0) != nil"}},
+		replacements: []replacement{{"internal/cluster/planner/adoption.go", "n.status.GetNode().GetPreviousStore()) != nil", "nil) != nil"}},
 		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
 	},
 	{
+		name:         "acceptance_covers_later_run",
+		replacements: []replacement{{"internal/node/join.go", ", BootId: n.config.Marker.GetPosition().BootID}", "}"}},
+		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
+	},
+	{
+		name:         "accepted_join_not_repeatable",
+		replacements: []replacement{{"internal/node/join.go", "n.config.Marker.SetClusterID(identity.ClusterId)", ""}},
+		tests:        []testName{nameSimulationTest("TestInit_ContinuesAfterACrashOfANodeThatAnotherClusterHasUsed")},
+	},
+	{
 		name:         "node_ignores_previous_cluster",
-		replacements: []replacement{{"internal/node/join.go", "n.config.Marker.GetClusterID())", "0)"}},
+		replacements: []replacement{{"internal/node/join.go", "n.getPreviousStore())", "nil)"}},
 		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
 	},
 	{

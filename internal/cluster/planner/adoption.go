@@ -40,7 +40,7 @@ func CheckReplacement(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStat
 
 // hasMetOtherCluster reports whether the node's status comes from another cluster's store, or from a directory that has replaced one.
 func (n *nodeState) hasMetOtherCluster(topology *nodev1.Topology) bool {
-	return n.hasForeignStatus || topology.CheckPreviousCluster(n.descriptor, n.status.GetNode().GetPreviousClusterId()) != nil
+	return n.hasForeignStatus || topology.CheckPreviousCluster(n.descriptor, n.status.GetNode().GetPreviousStore()) != nil
 }
 
 // mayRebuild reports whether the node's directory is empty or damaged, and may replace its store now.
@@ -57,7 +57,7 @@ func (n *nodeState) recordEvidence(topology *nodev1.Topology, next *nodev1.NodeD
 		next.IsAddressReused = true
 	// An old copy is active until a peer rejects it, but never ready.
 	case n.isCurrent && n.isActive() && n.status.Ready:
-		next.IsAddressReused, next.HasReturnedStore, next.PreviousClusterId = false, false, 0
+		next.IsAddressReused, next.HasReturnedStore = false, false
 		delete(next.FormerPositions, next.StoreId)
 		if location := n.status.Node.Location; location != "" {
 			next.Location = location

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +50,7 @@ func TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest(t *testing.T) {
 		storeID := machine.requireStatus().Node.StoreId
 		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
 		s.createOtherCluster(machine)
+		otherDisk := machine.getDisk().Clone()
 		machine.restartEmpty()
 		s.startNodes()
 		time.Sleep(2 * unmountedDuration)
@@ -64,10 +66,44 @@ func TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest(t *testing.T) {
 			return admin.AcceptReplacement(ctx, machine.id)
 		}))
 		s.waitUntilHealthy()
-		s.waitForTopology("the end of the acceptance", func(topology *nodev1.Topology) bool { return topology.Nodes[4].PreviousClusterId == 0 })
 		storeID = machine.requireStatus().Node.StoreId
 		machine.restartEmpty()
 		machine.waitUntilRebuilt(storeID)
+
+		// The acceptance does not cover a later run of the other cluster.
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		ownDisk := machine.getDisk()
+		machine.restoreDirectory(otherDisk)
+		machine.startProcess()
+		time.Sleep(time.Second)
+		machine.restartEmpty()
+		s.startNodes()
+		s.waitForTopology("a reused address again", func(topology *nodev1.Topology) bool { return topology.Nodes[4].IsAddressReused })
+		s.swapDisks(mountedDisks{machine: ownDisk})
+		s.waitUntilHealthy()
+		s.startWorkload()
+	})
+}
+
+func TestInit_ContinuesAfterACrashOfANodeThatAnotherClusterHasUsed(t *testing.T) {
+	runBubble(t, newOptions(), func(s *simulation) {
+		machine := s.nodes[4]
+		s.createOtherCluster(machine)
+		machine.restartEmpty()
+		s.startNodes()
+		// The identity is written after the log.
+		crashed := machine.crashAtOperation(1, func(path string) bool { return strings.HasPrefix(path, dataDirectory+"/identity") }, simdisk.ProcessCrash)
+		defer runInBackground(s.ctx, func(ctx context.Context) {
+			select {
+			case <-crashed:
+				time.Sleep(time.Second)
+				machine.startProcess()
+			case <-ctx.Done():
+			}
+		})()
+		require.NoError(s.t, s.initializeCluster())
+		s.waitForEvent(crashed, "a crash during the join")
+		s.waitUntilHealthy()
 		s.startWorkload()
 	})
 }
