@@ -19,7 +19,10 @@ Without the margin, `TestFlushLag_EndsAndKeepsPromisesUnderFaults` exceeded its 
 - A leader batched up to 256 KiB of small writes into one entry, whatever the segment size, and a replica that is not throttled takes an entry of any size. An entry now ends at an eighth of a segment divided by the worker count. With the default segment that changes nothing up to 16 workers. I took this for the only cause, but 6 of 60 schedules still failed.
 - The others wrote frames of under 300 bytes in blocks of 4 KiB, while leaders and memberships changed. Those entries cannot be refused, which `docs/log-format.md` states, and the reserve of that test has only 8 blocks. Moving entries during a flush lag halved the failures, but would copy a dense log for nothing.
 
-So the presumption above was right after all, and the check was stricter than the promise. That test alone now allows an excess of the padding that was written beyond the budget. At `1e4daa5` it allowed four segments of anything.
+So the presumption above was right after all, and the check was stricter than the promise. That test alone now allows two blocks for each term or membership that began since the log was within its budget. At `1e4daa5` it allowed four segments of anything.
+
+I first excused all padding beyond the budget. An independent check by a model showed that the test then passed with no limit on the log's room. It now fails without that limit in 4 of 6 schedules.
+With the limit, 1 of 120 schedules still exceeds the budget, by 9 KB just after a restart. That was not traced.
 
 ## A follower that caught up left its segments half empty
 

@@ -44,14 +44,14 @@ type monitor struct {
 	removalCount int
 	// flippedTables holds the paths of the tables with a flipped bit, at most one per shard.
 	flippedTables map[*simNode]string
-	// excessPadding holds the padding that each log has written since it was within the replay budget, if the options allow it.
-	excessPadding map[*simNode]int64
+	// statusesWithinBudget holds the latest status of each active node whose log was within the replay budget.
+	statusesWithinBudget map[*simNode]*nodev1.NodeStatus
 }
 
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
 		simulation: s, statuses: map[*simNode]*nodev1.NodeStatus{}, counters: map[*process]map[string]uint64{},
-		leaders: map[shardTerm]uint64{}, storeIDs: map[*simNode]uint64{}, damagedNodes: map[*simNode]bool{}, excessPadding: map[*simNode]int64{},
+		leaders: map[shardTerm]uint64{}, storeIDs: map[*simNode]uint64{}, damagedNodes: map[*simNode]bool{}, statusesWithinBudget: map[*simNode]*nodev1.NodeStatus{},
 	}
 }
 
@@ -90,12 +90,6 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 	if m.counters[current] == nil {
 		m.counters[current] = map[string]uint64{}
 	}
-	const paddingCounter = "log_padding_bytes"
-	if int64(status.ReplayBytes) <= s.options.replayBudget {
-		m.excessPadding[machine] = 0
-	} else if total, previous := status.Counters[paddingCounter], m.counters[current][paddingCounter]; s.options.allowsPaddingExcess && total > previous {
-		m.excessPadding[machine] += int64(total - previous)
-	}
 	for name, value := range status.Counters {
 		m.counters[current][name] = max(m.counters[current][name], value)
 	}
@@ -111,7 +105,13 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 		m.damagedNodes[machine] = true
 	}
 
-	if err := s.options.checkLogBudgets(status, m.excessPadding[machine]); err != nil && s.options.checksLogBudgets {
+	var excess int64
+	if isActive && len(status.Replicas) > 0 && int64(status.ReplayBytes) <= s.options.replayBudget {
+		m.statusesWithinBudget[machine] = status
+	} else if s.options.allowsTermExcess {
+		excess = getTermExcess(m.statusesWithinBudget[machine], status)
+	}
+	if err := s.options.checkLogBudgets(status, excess); err != nil && s.options.checksLogBudgets {
 		s.reportViolation("%s: %v", machine.host, err)
 	}
 	for _, replica := range status.Replicas {

@@ -70,7 +70,7 @@ type options struct {
 	maxLogLatency, maxTableLatency      time.Duration
 	loadedTime                          time.Duration
 	keepsMarkers, checksLogBudgets      bool
-	allowsPaddingExcess                 bool
+	allowsTermExcess                    bool
 	engineTuning                        engine.Tuning
 	workload                            history.Config
 }

@@ -20,9 +20,22 @@ import (
 // strictSegmentSize leaves a reserve that holds whatever a node cannot refuse: see docs/log-format.md.
 const strictSegmentSize = 2 << 20
 
-// checkLogBudgets is for entries that are much smaller than a segment. It allows an excess of nearly empty frames with paddingBytes.
-func (o options) checkLogBudgets(status *nodev1.NodeStatus, paddingBytes int64) error {
-	excess := paddingBytes * 9 / 8
+// getTermExcess returns the log bytes that a node cannot have refused between two statuses: for each
+// new term or membership, one block for the hard state and one for the entry.
+func getTermExcess(before, after *nodev1.NodeStatus) (excess int64) {
+	for _, replica := range after.Replicas {
+		changeCount := uint64(1)
+		if previous := findReplica(before, replica.ShardId); previous != nil {
+			changeCount = max(replica.Term, previous.Term) - previous.Term +
+				max(replica.Membership.GetVersion(), previous.Membership.GetVersion()) - previous.Membership.GetVersion()
+		}
+		excess += int64(changeCount) * 2 * disk.BlockSize
+	}
+	return excess
+}
+
+// checkLogBudgets is for entries that are much smaller than a segment. It allows excess bytes above the replay budget.
+func (o options) checkLogBudgets(status *nodev1.NodeStatus, excess int64) error {
 	if limit := o.replayBudget + excess; int64(status.ReplayBytes) > limit {
 		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, limit)
 	}
