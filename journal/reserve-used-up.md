@@ -36,3 +36,5 @@ The reserve now holds the whole largest shard. A snapshot must not grow an exclu
 **Cost.** A node gives up one shard's size in capacity, not 512 MiB: 0.6% with 167 equal replicas, 6% with 16, and half with one.
 
 **Test.** `TestMeasureWorkspace_LeavesAnExcludedNodeRoomForItsLargestShard`. A shard above the old limit is too large for the simulation.
+
+**On real processes.** One of three nodes had a disk of 3,200 MiB. The only shard grew to 2,800 MiB, and deletes left 1,200 MiB. At `651ab25` that node still lagged 150 s later. With the fix it caught up in 22 s. One run each.
