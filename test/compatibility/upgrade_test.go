@@ -29,9 +29,9 @@ import (
 // releasedCommits has the released commit of each format version, from 1, which is release 1.0.0.
 var releasedCommits = []string{"9f1453e", "cd3bed9", "1e4daa5", "651ab25"}
 
-// maxBenchInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
+// firstReleaseInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
-const maxBenchInFlight = 12
+const firstReleaseInFlight = 12
 
 // maxBenchTimeout is the highest --timeout that bench accepts.
 const maxBenchTimeout = 30 * time.Minute
@@ -60,8 +60,8 @@ func buildReleasedBinary(t *testing.T, commit string) string {
 }
 
 // startBench repeats the binary's bench until stop. Two series of different
-// durations overlap, so the load has no gap.
-func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func() benchResult) {
+// durations overlap, so the load has no gap. A maxInFlight of 0 is a limit that the load cannot reach.
+func startBench(t *testing.T, binary string, c *clustertest.Cluster, maxInFlight int) (stop func() benchResult) {
 	var group errgroup.Group
 	var isStopped atomic.Bool
 	var runCount atomic.Int64
@@ -72,7 +72,7 @@ func startBench(t *testing.T, binary string, c *clustertest.Cluster) (stop func(
 			for isFirst := true; isFirst || !isStopped.Load(); isFirst = false {
 				bench := exec.CommandContext(t.Context(), binary, "bench", "--endpoints", strings.Join(c.Endpoints, ","), "--json", "--rate", "500",
 					"--keys", "1000", "--first-key", fmt.Sprint(1000*runCount.Add(1)), "--warmup", "0s", "--duration", duration,
-					"--max-in-flight", fmt.Sprint(maxBenchInFlight), "--timeout", min(devtest.GetTimeout(t), maxBenchTimeout).String())
+					"--max-in-flight", fmt.Sprint(maxInFlight), "--timeout", min(devtest.GetTimeout(t), maxBenchTimeout).String())
 				result, err := checkBenchRun(host, bench)
 				if err != nil {
 					return err
@@ -134,7 +134,11 @@ func requireRollingUpgrade(t *testing.T, released string, releasedVersion uint32
 		return c.WaitHealthy()
 	}
 	writeContent(t, connectClient(t, c))
-	stopBench, load := startBench(t, released, c), c.StartLoadWithTimeout(maxLatency)
+	maxInFlight := 0
+	if releasedVersion == 1 {
+		maxInFlight = firstReleaseInFlight
+	}
+	stopBench, load := startBench(t, released, c, maxInFlight), c.StartLoadWithTimeout(maxLatency)
 	for _, step := range []struct {
 		nodeID uint32
 		binary string
@@ -193,7 +197,7 @@ func requireRollingUpgrade(t *testing.T, released string, releasedVersion uint32
 	if result := stopBench(); releasedVersion > 1 || result.stallTime == 0 && !hasDiskStalled(c) {
 		require.Zero(t, result.refusedCount)
 	}
-	stopBench = startBench(t, released, c) // Each series runs once more, wholly in the current version.
+	stopBench = startBench(t, released, c, 0) // Each series runs once more, wholly in the current version.
 	require.Zero(t, stopBench().refusedCount)
 	load.Stop()
 	requireContent(t, connectClient(t, c))
@@ -253,7 +257,7 @@ func checkBenchRun(host clock.Host, bench *exec.Cmd) (result benchResult, err er
 		ReadLatency  latency `json:"read_latency_ms"`
 	}
 	// The exit status covers wrong answers, and error_count the failed requests. It includes those
-	// that bench never sent because its own process stalled, or because of maxBenchInFlight.
+	// that bench never sent because its own process stalled, or because of firstReleaseInFlight.
 	if err = errors.Join(err, json.Unmarshal(output, &report)); err != nil || report.ErrorCount == nil || *report.ErrorCount > report.DroppedCount+report.RefusedCount {
 		return result, errors.Join(fmt.Errorf("bench failed:\n%s%s", output, &diagnostics), err)
 	}
