@@ -60,7 +60,7 @@ func (e *Evaluator) coverRecord(expiresAt, graceMs uint64) {
 // coverImportedRecord infers the shortest grace period that a record can have from the time until its expiry.
 func (e *Evaluator) coverImportedRecord(expiresAt uint64) {
 	if now := e.time.GetRetention(); expiresAt > now {
-		e.coverRecord(expiresAt, request.GetMinGraceMs(expiresAt-now))
+		e.coverRecord(expiresAt, request.GetMinGraceMs(expiresAt-min(expiresAt, now+maxDatingErrorMs)))
 	}
 }
 

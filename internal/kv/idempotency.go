@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
@@ -14,11 +15,14 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// maxDatingErrorMs is how far the clock that dates a call can be ahead of shard time. Each agrees with cluster time.
+const maxDatingErrorMs = 2 * clock.MaxDeviationMs
+
 // evaluateIdempotent keeps a fingerprint of the operations, and the response,
 // as the value of an expiring record.
 //
-// A record counts, and its value is never replaced, until it expires. That is a grace period after its retention, when the retry
-// deadline of every call that started within the retention has passed. Its version is 1 more than that period in milliseconds.
+// A record counts, and its value is never replaced, until it expires. That is a grace period and maxDatingErrorMs after its retention, when
+// the retry deadline of every call that started within the retention has passed. Its version is 1 more than that sum in milliseconds.
 func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
 	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
@@ -51,8 +55,8 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		return refusal
 	}
 	response := e.executeRequest(task, scratch)
-	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs
-	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
+	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs + maxDatingErrorMs
+	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs + maxDatingErrorMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, response)
 	if task.Request.Idempotency.StoreUnderAlternateKey {
 		index++
@@ -67,11 +71,11 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 // The end of the retention stays. That of an imported record is its expiry.
 func (e *Evaluator) extendGrace(task *Task, index int, graceMs uint64, scratch *Scratch) {
 	stored, now := scratch.records[index], e.getMeasuredTime()
-	if task.Request.RetryDeadlineMs == 0 || now+cmp.Or(stored.Version-1, graceMs) <= stored.ExpiresAt {
+	if task.Request.RetryDeadlineMs == 0 || now+cmp.Or(stored.Version-1, graceMs+maxDatingErrorMs) <= stored.ExpiresAt {
 		return
 	}
 	retentionEnd := stored.ExpiresAt - (stored.Version - 1)
-	stored.ExpiresAt = max(stored.ExpiresAt, max(now, retentionEnd)+graceMs)
+	stored.ExpiresAt = max(stored.ExpiresAt, max(now, retentionEnd)+graceMs+maxDatingErrorMs)
 	stored.Version = 1 + stored.ExpiresAt - retentionEnd
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], stored)
 	e.addRecord(task, index, scratch)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	shortRetentionMs = 2000
 	minGraceMs       = 30_000
+	// minExtensionMs is the time by which a record with shortRetentionMs outlasts its retention.
+	minExtensionMs = minGraceMs + 20_000
 )
 
 // startCall returns the attempt of an increment that starts now.
@@ -39,7 +42,7 @@ func TestIdempotency_CountsARecordUntilItExpires(t *testing.T) {
 		waitMs          uint64
 		counter         int64
 		isPastRetention bool
-	}{{shortRetentionMs - 1, 1, false}, {2, 1, true}, {minGraceMs - 2, 1, true}, {1, 2, false}} {
+	}{{shortRetentionMs - 1, 1, false}, {2, 1, true}, {minExtensionMs - 2, 1, true}, {1, 2, false}} {
 		shard.now += step.waitMs
 		response := shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
 		require.Equal(t, step.counter, response.Results[0].Counter)
@@ -56,7 +59,7 @@ func TestIdempotency_DeclinesNoCallWhoseEarlierTransmissionCanStillApply(t *test
 		require.Equal(t, decline.Outcome, shard.applyAttempt(0, shard.startDebit(-1)).Outcome)
 		requireError(t, shard.applyAttempt(0, shard.startDebit(-2)), request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
 
-		shard.now += minGraceMs
+		shard.now += minExtensionMs
 		delayed := shard.startDebit(laterDelta)
 		requireError(t, shard.applyAttempt(0, shard.startDebit(laterDelta)), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 		require.Equal(t, 100+laterDelta, shard.applyAttempt(1, delayed).Results[0].Counter)
@@ -73,19 +76,22 @@ func (s *testShard) startDebit(delta int64) *onelogv1.Request {
 // A paused node dates a repeat before a transmission that was sent earlier.
 func TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded(t *testing.T) {
 	for laterDelta, expectedOutcome := range map[int64]onelogv1.Outcome{-1: onelogv1.Outcome_OUTCOME_CONDITION_FAILED, -2: request.NotApplied} {
-		for _, delayMs := range []uint64{0, minGraceMs - 3000, minGraceMs - 1001} {
+		for _, delayMs := range []uint64{0, minGraceMs - 3000, minGraceMs - 1001, minExtensionMs - 3000, minExtensionMs - 1001} {
 			shard := newTimedShard(t)
 			shard.applyAttempt(0, shard.startDebit(-1))
 			shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
 			repeat := shard.startDebit(laterDelta)
 			shard.now += 5000
 			delayed := shard.startDebit(laterDelta)
+			if delayMs > minGraceMs {
+				delayed.RetryDeadlineMs += 2 * clock.MaxDeviationMs
+			}
 			require.Equal(t, expectedOutcome, shard.applyAttempt(1000, repeat).Outcome)
 			shard.flushAll()
 			shard.restartShard()
 			requireError(t, shard.applyAttempt(delayMs, delayed), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 
-			shard.now += minGraceMs - delayMs
+			shard.now += minExtensionMs - delayMs
 			require.Equal(t, 100+laterDelta, shard.applyAttempt(0, shard.startDebit(laterDelta)).Results[0].Counter, "the key is free again")
 		}
 	}
@@ -113,7 +119,7 @@ func TestIdempotency_GivesNoCallTheResultOfALaterWrite(t *testing.T) {
 		shard.applyAttempt(0, shard.startCall("payment", laterDelta, shortRetentionMs))
 		require.EqualValues(t, 1, shard.applyAttempt(0, call).Results[0].Counter)
 
-		shard.now += minGraceMs
+		shard.now += minExtensionMs
 		require.Equal(t, 1+laterDelta, shard.applyAttempt(0, shard.startCall("payment", laterDelta, shortRetentionMs)).Results[0].Counter)
 		requireError(t, shard.applyAttempt(0, call), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 	}
@@ -125,12 +131,27 @@ func TestRepeat_WithALongerRetentionIsRefusedOnceTheRecordMayHaveExpired(t *test
 	repeat := shard.startCall("payment", 1, 0)
 	shard.flushAll()
 	shard.restartShard()
-	require.EqualValues(t, 1, shard.applyAttempt(minGraceMs, repeat).Results[0].Counter)
+	require.EqualValues(t, 1, shard.applyAttempt(minExtensionMs, repeat).Results[0].Counter)
 	requireError(t, shard.applyAttempt(shortRetentionMs, repeat), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 
 	shard.now++
 	later := shard.startCall("other", 1, 0)
 	require.EqualValues(t, 2, shard.applyAttempt(hourMs/2, later).Results[0].Counter, "no short retention covers the start of this call")
+}
+
+func TestRepeat_DatedByALaterClockIsNotAppliedAgain(t *testing.T) {
+	for _, retentionMs := range []uint64{shortRetentionMs, 0} {
+		for delayMs := uint64(0); delayMs <= 2*minGraceMs; delayMs += 1000 {
+			shard := newTimedShard(t)
+			shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
+			shard.now += shortRetentionMs - 1
+			repeat := shard.startCall("payment", 1, retentionMs)
+			repeat.RetryDeadlineMs += 2 * clock.MaxDeviationMs
+			if response := shard.applyAttempt(delayMs, repeat); response.Outcome != request.Unknown {
+				require.EqualValues(t, 1, response.Results[0].Counter, "retention %d ms, delay %d ms", retentionMs, delayMs)
+			}
+		}
+	}
 }
 
 func TestRepeat_IsAppliedAtMostOnceWithAnyRetentions(t *testing.T) {

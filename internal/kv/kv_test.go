@@ -83,7 +83,7 @@ func TestIdempotencyKey_RefusesOtherParametersUntilItExpires(t *testing.T) {
 	require.EqualValues(t, 1, send("first").Results[0].Version)
 	requireError(t, send("second"), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH)
 	shard.flushAll()
-	shard.now += 100 + minGraceMs
+	shard.now += 100 + minExtensionMs
 	require.EqualValues(t, 2, send("second").Results[0].Version)
 }
 

@@ -150,7 +150,7 @@ func TestIdempotency_ExpiresAfterItsRetentionInMeasuredTime(t *testing.T) {
 		shard.evaluator = NewEvaluator(shard.state, shard)
 		shard.stepClock(stepMs)
 		// The grace period is a quarter of the retention.
-		shard.now += hourMs + hourMs/4 - 1
+		shard.now += hourMs + hourMs/4 + maxDatingErrorMs - 1
 		require.EqualValues(t, 1, shard.applyPayment("payment", hourMs))
 		shard.applyAll()
 		shard.now++
@@ -254,7 +254,7 @@ func TestExpiry_CountsFromTheRequestWhenItsEntryWasOpenedEarlier(t *testing.T) {
 	shard.now++
 	require.False(t, shard.isPresent("lease"))
 	shard.applyAll()
-	shard.now += minGraceMs - 1
+	shard.now += minExtensionMs - 1
 	require.EqualValues(t, 1, shard.applyPayment("payment", 1000))
 	shard.applyAll()
 	shard.now++

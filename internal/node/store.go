@@ -15,6 +15,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -195,8 +196,9 @@ func (s *store) openFiles() (err error) {
 		HasStore: func(nodeID uint32, storeID uint64) bool {
 			return findDescriptor(s.node.LoadTopology(), nodeID).HasStore(storeID)
 		},
-		Loops:      loops,
-		OnMessages: s.dispatchMessages,
+		MayLackSteadyClocks: func() bool { return format.GetVersion(s.node.LoadTopology()) < steadyClockFormatVersion },
+		Loops:               loops,
+		OnMessages:          s.dispatchMessages,
 		OnPeerChange: func(peer *transport.Peer, up bool) {
 			s.node.isAddressConfirmed.Store(true)
 			if up {

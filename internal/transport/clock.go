@@ -120,7 +120,8 @@ func (t *Transport) updateClusterClock(tick int64) {
 			t.config.Logger.Warn("the frames of a peer are late; reconnecting", "peer_node_id", peer.nodeID, "delay_ms", estimate.offset-estimate.frameOffset)
 			peer.detachConnection(c)
 		}
-		if estimate.isKnown {
+		// A starting peer sends its wall clock, which is not the clock that it will continue.
+		if estimate.isKnown && (estimate.isSteady || t.config.MayLackSteadyClocks != nil && t.config.MayLackSteadyClocks()) {
 			samples.Readings = append(samples.Readings, clock.Reading{NodeID: peer.nodeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay})
 		}
 		// A disconnected peer may step its clock. Before the start its last sample

@@ -44,6 +44,8 @@ type Config struct {
 	ClusterID, StoreID uint64
 	NodeID             uint32
 
+	// MayLackSteadyClocks, if not nil, reports whether peers may run format version 1, which has only wall clocks.
+	MayLackSteadyClocks func() bool
 	// ResolveAddress returns a node's peer address, or "" if the node is unknown.
 	ResolveAddress func(nodeID uint32) string
 	// HasStore reports whether a store is the current or a former one of a node.

@@ -42,6 +42,16 @@ var timeMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks")},
 	},
 	{
+		name:         "starting_wall_clock_expires_records",
+		replacements: []replacement{{"internal/node/clock.go", "steadyClockFormatVersion = 2", "steadyClockFormatVersion = 99"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheWallClockOfAStartingNode")},
+	},
+	{
+		name:         "result_expires_before_later_clocks_deadline",
+		replacements: []replacement{{"internal/kv/idempotency.go", "= 2 * clock.MaxDeviationMs", "= 0 * clock.MaxDeviationMs"}},
+		tests:        []testName{{"internal/kv", "TestRepeat_DatedByALaterClockIsNotAppliedAgain"}},
+	},
+	{
 		name:         "ttl_ignores_later_slew",
 		replacements: []replacement{{"internal/clock/bounds.go", "(ttlMs+slewDivisor-1)/slewDivisor", "0"}},
 		tests:        []testName{{"internal/clock", "TestTTLMargin_CoversASlewThatBeginsLater"}},

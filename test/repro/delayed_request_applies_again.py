@@ -6,7 +6,7 @@ import time
 from clock_cluster import run_scenario
 from cluster import Cluster, require
 
-DELAY_S = 5 if "--control" in sys.argv else 35
+DELAY_S = 5 if "--control" in sys.argv else 55
 HEADERS = {"Idempotency-Key": "payment", "Idempotency-Retention": "1s"}
 
 

@@ -111,6 +111,29 @@ func TestTTL_IsNotShortenedWhenAllReplicasRestartAmongLaterClocks(t *testing.T) 
 	})
 }
 
+func TestTTL_IsNotShortenedByTheWallClockOfAStartingNode(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		setClocks(8*time.Second, followers[:2]...)
+		s.acceptWallClocks()
+		setClocks(8*time.Second, s.nodes...)
+		time.Sleep(time.Second)
+		key := s.putToken(7 * time.Second)
+		for _, machine := range followers[2:] {
+			machine.crashProcess(simdisk.ProcessCrash)
+			// The node sends its wall clock for as long as it waits for this peer.
+			s.fabric.Partition(getHosts(machine), getHosts(followers[0]))
+			machine.startProcess()
+			for range 100 {
+				require.Equal(s.t, "token", s.readValue(key))
+				time.Sleep(10 * time.Millisecond)
+			}
+			s.fabric.Heal()
+		}
+	})
+}
+
 func TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.stopWorkload()

@@ -13,8 +13,8 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
-// longOutage outlasts outageRetention and its grace period of 30 s.
-const outageRetention, longOutage = 10 * time.Second, 45 * time.Second
+// longOutage outlasts outageRetention and the 50 s for which its record is kept afterwards.
+const outageRetention, longOutage = 10 * time.Second, 65 * time.Second
 
 func TestRetention_DoesNotCountAnOutageOfTheMajority(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {

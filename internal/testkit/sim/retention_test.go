@@ -108,7 +108,7 @@ func TestRepeat_AfterTheGracePeriodExecutesAgain(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		for index, increment := range []incrementer{s.newClientIncrementer(time.Second), s.newHTTPIncrementer(time.Second)} {
 			key := s.getKey(testedShard, fmt.Sprint("counter-", index, "-"))
-			for _, delay := range []time.Duration{0, 500 * time.Millisecond, time.Second, 31 * time.Second} {
+			for _, delay := range []time.Duration{0, 500 * time.Millisecond, time.Second, 51 * time.Second} {
 				time.Sleep(delay)
 				require.NoError(s.t, increment(s.ctx, key, index))
 			}
