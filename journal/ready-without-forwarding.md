@@ -16,4 +16,5 @@ That fault does not make the node unfit. If the peers' addresses are what has fa
 ## Cost and test
 
 With several copysets a node never leads every shard, so it is unready while all the peers that it probes are unreachable. It is then unable to serve most keys.
+A further check by a model dropped the packets instead of rejecting them. Each probe then waits for its timeout, so the node stayed ready for 20 s among three nodes, and 35 s among five.
 The test is `TestNode_ThatCannotForwardIsUnreadyAlthoughAPeerReachesIt`.
