@@ -59,4 +59,4 @@ and waited beside a leader until a connection changed. It now asks again when a 
 which is the state that the loss of the old one would have left. A waiting replica costs its leader up to one small log record per 200 ms. `TestComparison_AsksAVoterAgainAfterARemoval` has both cases.
 
 Tests: `TestComparison_SurvivesASnapshot`, `TestComparison_AsksALeaderThatItsMembershipLacks`, `TestComparison_LowersAnUnreachableFloor*`, `TestComparison_ReportsAFloorThatNoCandidateReaches`,
-`TestRemoval_WithoutEvidenceIsAWaitThatTrustDiskEnds` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.
+`TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds` and `TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode`.

@@ -1,53 +1,54 @@
-# A replica that had missed a removal blocked a majority
+# A marker after membership changes that its replica has missed
 
-An independent check by a model lowered the replica count from 6 to 5 while the voters R and X were down. X was removed. Then two more voters stopped, and R restarted with its marker.
-Three of five voters ran, and the shard had no leader. The extra voter of a move leads to the same state.
+A marker needs handshakes with a majority of the replica's own membership, and only an active replica learns of a later one. Independent checks by a model found two bugs in that, on real processes.
+
+**An outage.** The replica count went from 6 to 5 while the voters R and X were down, and X was removed. Two more voters stopped, and R restarted. Three of five voters ran without a leader, because R still counted six.
+
+**A lost write.** The handshakes protect against a marker on an earlier machine. R ran on a second machine and compared with X, D and E. X was then rebuilt on an empty disk. A counter rose from 6 to 11 on R, D and E, which stopped.
+R returned to its first machine and directory, beside A and the new X. A read returned 6, and an acknowledged increment was lost.
 
 ## Cause
 
-A marker needs handshakes with a majority of the local membership, and R's still had six voters. Only an active replica learns of a later one.
-
-## Why R cannot just count the newer membership
-
-The handshakes protect against a marker on an earlier machine. R starts on another machine and compares with X, D and E. X is removed, and a write commits on R, D and E. Then D and E stop, and R returns to its first machine
-and directory. The other voters, A and B, know the removal but never met R's second process, so with R they would elect a leader without the write. They must learn what D and E have seen while those still run.
+Three rules had been added against outages like the first, and each let a node count that was no witness: another store on a voter's node, a voter that had joined later, and a node that had left the cluster.
+Counting the newer membership would have been a fourth. A and the new X never met R's second process, so they must learn what D and E have seen while those still run.
 
 | Option | Result |
 |---|---|
-| Count the newer membership | Unsafe. The mutation `removal_despite_unknown_boot` is this rule. In this schedule it elects a leader that lacks the write |
+| Count the newer membership | Unsafe. The mutation `absence_despite_unknown_boot` is this rule, and elects a leader that lacks the write |
+| Count only the original stores | Safe, but a replica that has missed a rebuild completes no bare majority, and two lost disks then stop the shard for good |
 | A comparison among six voters needs four answers, and a marker two handshakes | A reboot during a repair, with four voters of which one is lost, would never end |
-| The removal's entry carries the leader's sightings | A later leader can commit the entry after a comparison that saw neither it nor its leader |
+| The change's entry carries the leader's sightings | A later leader can commit the entry after a comparison that saw neither it nor its leader |
 | Nodes pass on all sightings, before any other message | Has no interval without evidence, but condemns stores on the word of a third node, and needs a format version |
-| Each voter collects the sightings in memory | A restart of A and B loses them |
-| **The leader collects the sightings after the removal, and logs them** | Chosen |
+| The leader logs the sightings after the removal of a surplus voter | Built in ecf53d8. It ended the outage, but left the three rules, and so the loss |
+| **The leader logs the sightings after every change** | Chosen, with the three rules deleted |
 
 ## Fix
 
-The removal of a surplus voter adds a record to the membership. Once a majority has stored the commit, the leader asks each voter that has stored it which boots of the other voters it has seen. With the reports of a majority
-it logs the membership again, with the same version, the reporters, and their sightings of the voters that did not report. If all have reported, it deletes the records. A new leader completes a record that lacks its reports.
+A handshake counts only with the store that the membership names. Once a majority has stored the commit of a change, the leader asks those voters which boots of the other members they have seen. With the reports of a majority
+it logs the membership again, with the same version and an *absence* for each member that has not stored the change: its boots, and the version since which every change had such a poll. A new leader makes up for a missing poll, unless a leader of an earlier release made the change.
 
-A voter without a leader sends the records to the replicas that they name. R omits X from its count if the removal directly follows its own membership, the reporters and R are a majority of that membership,
-and its log contains every boot of it that they have seen. Nothing is condemned, and no active replica behaves differently.
+A replica that lacks handshakes while an active voter writes to it starts a comparison. The answers have the later membership. If its absence there reaches back to its own version, and its log contains those boots,
+it may count its handshakes in that membership. If the comparison ends first, the replica discards its marker's evidence and continues as after a reboot. So a replica whose voters have all been replaced still rejoins. Nothing is condemned.
 
-## Why it is as strict
+## Why it is safe
 
-Suppose that another process of R has ended a comparison. If an answer named the removal, the comparison needed three of the four remaining voters, exactly as for a replica that has applied the removal, and two handshakes meet one of them.
-Otherwise three of the five earlier voters answered without it. One of them is a reporter, because the reporters are three of those five too. A reporter has stored the removal durably, so it gave that answer before its report,
-which therefore has that process's boot or a later one of the same log. R's old log lacks that boot. If R's other process was itself a reporter, the record has no sighting of R, and R ignores it.
+Suppose that another process of R has ended a comparison, and that k is the latest committed version that an answer named. If k is the membership in which R counts, the answers and the handshakes meet in one store, which reveals the old log.
+Otherwise k is earlier, and a poll followed version k+1. Its reporters are a majority of k+1 without R, and one change adds or removes at most one voter, so one of them gave an answer. It had not stored k+1 then, and had stored it
+durably before its report. So the report has that process's boot or a later one of the same log, which R's old log lacks. If R's other process stored a change, R's absence starts after the version of the old log, and does not count.
 
 ## What remains
 
-Without the record's reports, R waits as before, `status` names it, and `trust-disks` ends the wait. That needs one of these on top of the three voters that are down:
+Without an absence that reaches back, R needs handshakes with its own voters or a whole comparison. Beside a bare majority it may then wait, `status` names it, and `trust-disks` ends the wait. That happens if the other voters fail
+within about three syncs after a change, or if the leader or most voters ran an earlier release during one.
 
-- The last two voters fail within about three syncs after the removal.
-- Most remaining voters ran an earlier release at the removal, and the shard has had no new leader or change since their upgrade.
-- R has also missed a change other than such a removal, between its six voters and that removal.
+The argument does not cover a k that is later than the membership in which R counts. Enough of R's earlier stores must then still run without having met its second process, and R must be cut off from every witness
+that its leader reaches. This was found on paper and has not been reproduced.
 
 ## Cost
 
-The removal of a surplus voter has two more entries, and takes a round of messages and up to one tick of 50 ms more. With voters of an earlier release it waits 0.2 s for their reports, or 1 s if they are needed for a majority. Requests do not wait meanwhile.
-Earlier releases ignore the messages and keep the record, so it needs no format version.
+Each membership change has two more entries and one more round of messages. If a majority needs voters of an earlier release, the change ends after 1 s without the poll, and no leadership is transferred meanwhile.
+Earlier releases ignore the messages and keep the fields, so it needs no format version.
 
 ## Tests
 
-`TestMissedRemoval_BlocksNoMajority`, `TestMissedRemoval_GivesNoVoteWithTheMarkerOfAnEarlierMachine`, and the `TestRemoval_` tests of `internal/consensus`, with the mutations in `test/mutation/removal.go`.
+The `TestMissedRemoval_` and `TestMissedRebuild_` simulations, and the `TestAbsence_` and `TestMarker_` tests of `internal/consensus`, with the mutations in `test/mutation/absence.go`.

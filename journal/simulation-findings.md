@@ -45,7 +45,7 @@ need the metadata group to rejoin.
 Fix: a node that sends pre-votes or appends to an inactive replica replaces a missing voter in its check.
 Test: `TestOutdatedMembership_DoesNotKeepAVoterOutOfAnElection`.
 
-Remaining: a replica that missed a removal still counts the removed voter, so it waits for one more node than the current majority needs.
+That rule could lose a write, and [logged evidence](missed-removal.md) has replaced it.
 
 ## In the simulation itself
 

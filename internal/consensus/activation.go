@@ -34,15 +34,13 @@ type activation struct {
 	comparison *comparison
 	// tailLoss is the log's at the replica's start.
 	tailLoss logstore.TailLoss
-	// witnessNodeIDs have sent a voter's messages while this replica was inactive.
-	witnessNodeIDs []uint32
 	// unverifiedNodeIDs are the voters' nodes without a handshake, while the replica needs more
-	// handshakes. handshakeTicks counts from the first message of a voter in that state.
+	// handshakes. handshakeTicks counts in that state, once isContacted says that an active voter has written.
 	unverifiedNodeIDs []uint32
 	handshakeTicks    int
-	// removedIDs are voters that the memberships after the local one, up to removalVersion, have removed.
-	removedIDs     []uint64
-	removalVersion uint64
+	isContacted       bool
+	// laterMembership is nil or the result of acceptAbsence.
+	laterMembership *nodev1.Membership
 }
 
 // AssumeCurrent gives the replica the host's evidence that its disk is current.
@@ -65,14 +63,17 @@ func (g *Group) IsDiskCurrent() bool {
 
 // describeComparison returns which evidence the replica lacks, or "" if none is overdue.
 func (g *Group) describeComparison() string {
-	return cmp.Or(g.describeMissingAnswers(), g.describeHandshakeWait(), g.describeFloorWait())
+	if len(g.activation.unverifiedNodeIDs) > 0 {
+		return g.describeHandshakeWait()
+	}
+	return cmp.Or(g.describeMissingAnswers(), g.describeFloorWait())
 }
 
 // describeHandshakeWait reports a marker without the handshakes of a majority. The local
 // membership may have voters that were removed, so the shard may have a live majority.
 func (g *Group) describeHandshakeWait() string {
 	a := &g.activation
-	if len(a.unverifiedNodeIDs) == 0 || a.handshakeTicks < stableTicks {
+	if a.handshakeTicks < stableTicks {
 		return ""
 	}
 	return fmt.Sprintf("the disk may be old: it needs handshakes with a majority of its membership version %d, which may be outdated, and nodes %v have not answered",
@@ -101,23 +102,28 @@ func (g *Group) TrustDisk() (wasWaiting bool) {
 // one. isVerified reports whether a node has found no evidence of an old disk.
 func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 	a := &g.activation
-	a.unverifiedNodeIDs = a.unverifiedNodeIDs[:0]
+	a.unverifiedNodeIDs = nil
 	switch {
 	case g.hasDiverged():
 		return false
 	case a.hasCompared:
 		return true
 	case a.isCurrent || g.hasVoterWithoutComparison():
-		if !g.hasMajorityOn(isVerified) {
-			for _, voter := range g.listRemainingMembers() {
-				if voter.link != nil && !voter.isLearner && voter.nodeID != nodev1.PlaceholderNodeID && !isVerified(voter.nodeID) {
-					a.unverifiedNodeIDs = append(a.unverifiedNodeIDs, voter.nodeID)
-				}
-			}
+		hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership, isVerified)
+		if !hasHandshakes && a.laterMembership != nil {
+			hasHandshakes, _ = g.countHandshakes(a.laterMembership, isVerified)
+		}
+		if hasHandshakes {
+			g.AssumeCurrent()
+			return true
+		}
+		// The local membership may be outdated. The answers to a comparison have the later one, and enough of them replace the marker.
+		if a.unverifiedNodeIDs = unverifiedNodeIDs; a.handshakeTicks == 0 {
 			return false
 		}
-		g.AssumeCurrent()
-		return true
+		if a.comparison == nil {
+			g.startComparison(0)
+		}
 	case a.comparison == nil:
 		g.startComparison(0)
 	}
@@ -145,8 +151,6 @@ func (g *Group) handleActivationMessage(link Link, m *wire.Message) {
 		g.answerComparison(link, m)
 	case wire.KindCompareResponse:
 		g.recordAnswer(link, m)
-	case wire.KindRemovals:
-		g.acceptRemovals(m)
 	case wire.KindDiverged:
 		if m.Reject {
 			g.declareDivergence(m.Term)
@@ -154,9 +158,9 @@ func (g *Group) handleActivationMessage(link Link, m *wire.Message) {
 			g.recordDivergence(m.From)
 		}
 	default:
-		g.recordWitness(link.GetNodeID(), m.Kind)
+		g.activation.isContacted = g.activation.isContacted || m.Kind == kindPreVote || IsFromLeader(m.Kind)
 		// The voters that this replica knows may have been replaced, also since the sender's answer.
-		if c := g.activation.comparison; c != nil && (IsFromLeader(m.Kind) || c.isAnswerOutdated(m)) {
+		if c := g.activation.comparison; c != nil && (IsFromLeader(m.Kind) || c.lacksCurrentAnswer(m)) {
 			g.requestAnswer(&nodev1.Member{ReplicaId: m.From, NodeId: link.GetNodeID(), StoreId: link.GetLiveStoreID()})
 		}
 	}
@@ -176,12 +180,12 @@ func (g *Group) reviseEvidence(nodeID uint32) {
 
 func (g *Group) tickActivation() {
 	g.tickDivergence()
-	if a := &g.activation; len(a.unverifiedNodeIDs) > 0 && len(a.witnessNodeIDs) > 0 {
+	if a := &g.activation; len(a.unverifiedNodeIDs) > 0 && a.isContacted {
 		a.handshakeTicks++
 	}
 	// A leader brings the log up to the floor, which ends the comparison.
 	switch a := &g.activation; {
-	case g.IsDiskCurrent() || g.leaderID != 0:
+	case g.IsDiskCurrent() && a.comparison == nil || g.leaderID != 0:
 		a.leaderlessTicks = 0
 	case a.comparison != nil:
 		g.tickComparison()
@@ -190,29 +194,22 @@ func (g *Group) tickActivation() {
 	}
 }
 
-// recordWitness notes that a node has written to this inactive replica as a voter.
-func (g *Group) recordWitness(nodeID uint32, kind wire.MessageKind) {
-	a := &g.activation
-	if (kind == kindPreVote || IsFromLeader(kind)) && len(a.witnessNodeIDs) < maxGuestCount && !slices.Contains(a.witnessNodeIDs, nodeID) {
-		a.witnessNodeIDs = append(a.witnessNodeIDs, nodeID)
-	}
-}
-
-// hasMajorityOn reports whether the voters on this node and on the nodes that
-// satisfy a predicate are a majority. A voter that the local membership does not
-// know yet replaces a missing one, because only an active replica can learn of it.
-func (g *Group) hasMajorityOn(predicate func(nodeID uint32) bool) bool {
-	spareCount := 0
-	for _, nodeID := range g.activation.witnessNodeIDs {
-		if known := g.findMemberOnNode(nodeID); (known == nil || known.isLearner) && predicate(nodeID) {
-			spareCount++
+// countHandshakes reports whether this replica and the verified voters are a majority of a membership. Only
+// a voter's own store can have seen an earlier process, so another store on its node does not count.
+func (g *Group) countHandshakes(membership *nodev1.Membership, isVerified func(nodeID uint32) bool) (isMajority bool, unverifiedNodeIDs []uint32) {
+	balance := 0
+	for _, voter := range membership.Members {
+		switch {
+		case voter.Learner:
+		case voter.ReplicaId == g.id:
+			balance++
+		case voter.IsPlaceholder():
+			balance--
+		case g.host.GetLink(voter.NodeId).GetLiveStoreID() == voter.StoreId && isVerified(voter.NodeId):
+			balance++
+		default:
+			balance, unverifiedNodeIDs = balance-1, append(unverifiedNodeIDs, voter.NodeId)
 		}
 	}
-	return hasMajority(g.listRemainingMembers(), func(voter *member) bool {
-		if voter.link == nil || predicate(voter.nodeID) {
-			return true
-		}
-		spareCount--
-		return spareCount >= 0
-	})
+	return balance > 0, unverifiedNodeIDs
 }

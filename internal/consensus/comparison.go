@@ -158,10 +158,9 @@ func (g *Group) tickComparison() {
 	g.advanceComparison()
 }
 
-// isAnswerOutdated reports a pre-vote from a voter whose log has grown since its answer.
-func (c *comparison) isAnswerOutdated(m *wire.Message) bool {
-	received, found := c.answers[m.From]
-	return found && m.Kind == kindPreVote && received.end.compare(logEnd{m.LogTerm, m.Index}) < 0
+// lacksCurrentAnswer reports a pre-vote from a voter that has not answered, or whose log has grown since.
+func (c *comparison) lacksCurrentAnswer(m *wire.Message) bool {
+	return m.Kind == kindPreVote && c.answers[m.From].end.compare(logEnd{m.LogTerm, m.Index}) < 0
 }
 
 // findHighestAnswer returns an answer with the highest term, its leader's if there is one.
@@ -192,7 +191,8 @@ func (g *Group) finishComparison() {
 			a.floor, a.floorNodeID = received.end, received.nodeID
 		}
 	}
-	a.comparison, a.hasCompared = nil, true
+	// A marker without its handshakes is no evidence.
+	a.comparison, a.hasCompared, a.isCurrent, a.unverifiedNodeIDs = nil, true, false, nil
 }
 
 // discardLearnerAnswers keeps the log of a learner, whose promotion is not applied, from becoming the floor. It cannot
@@ -261,6 +261,9 @@ func (g *Group) recordAnswer(link Link, m *wire.Message) {
 			return
 		}
 		memberships = append(memberships, membership)
+	}
+	for _, membership := range memberships {
+		g.acceptAbsence(membership)
 	}
 	c.mergeMemberships(memberships)
 	c.answers[m.From] = answer{

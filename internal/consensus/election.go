@@ -96,7 +96,6 @@ func (g *Group) startCampaign() {
 	g.election.answeredIDs, g.election.longestRejection, g.election.isDelegated = g.election.answeredIDs[:0], preVote{}, false
 	ticks := min(1+g.election.preVoteCount, stableTicks/2)
 	g.election.ticksLeft = g.addJitter(ticks)
-	g.announceRemovals()
 	if g.leader == nil && g.isVoter() && g.mayVoteFor(g.getLogEnd()) {
 		_ = g.loadLibrary().Campaign()
 		g.refreshRole()

@@ -81,14 +81,14 @@ func (g *Group) finishProposal(entry *raftpb.Entry) {
 	case !l.isReady:
 		l.isReady, g.caughtUp = true, true
 		g.machine.BeginProposals()
-		if g.changeIndex > l.firstCommit || g.needsSightingPoll() {
+		if g.changeIndex > l.firstCommit || g.membership.NeedsPoll {
 			l.finishChange = func(error) {}
 			g.storeChangeCommit()
 		}
 	case entry.GetType() != raftpb.EntryNormal:
 		g.storeChangeCommit()
 	case g.appliedIndex != l.changeEndIndex:
-	case g.needsSightingPoll():
+	case g.membership.NeedsPoll:
 		g.startSightingPoll()
 	default:
 		g.endChange()

@@ -204,7 +204,7 @@ func (g *Group) ChangeMembership(request *nodev1.ChangeMembershipRequest, replic
 // buildChange puts the whole resulting membership into the change's context.
 func (g *Group) buildChange(request *nodev1.ChangeMembershipRequest, replicaCount int) (change *raftpb.ConfChange, err error) {
 	next := g.membership.CloneVT()
-	next.Version++
+	next.Version, next.NeedsPoll = next.Version+1, true
 	index := slices.IndexFunc(next.Members, func(m *nodev1.Member) bool { return m.NodeId == request.NodeId })
 	adds := request.Action == nodev1.ChangeMembershipRequest_ACTION_ADD_LEARNER
 	if adds != (index < 0) {
@@ -246,10 +246,6 @@ func (g *Group) buildRemoval(next *nodev1.Membership, index, replicaCount int) (
 	case removed.Learner || next.CanDropVoter(replicaCount):
 		change.Type = raftpb.ConfChangeRemoveNode.Enum()
 		next.Members, remaining = slices.Delete(next.Members, index, index+1), slices.Delete(remaining, index, index+1)
-		// A repair's removal leaves the quorum as it is, so a replica that misses it loses nothing.
-		if voterCount := len(slices.DeleteFunc(slices.Clone(next.Members), (*nodev1.Member).GetLearner)); !removed.Learner && voterCount >= replicaCount {
-			recordRemoval(next, removed.ReplicaId)
-		}
 	case removed.IsPlaceholder():
 		return nil, fmt.Errorf("the quorum would be less than a majority of %d replicas", replicaCount)
 	default:

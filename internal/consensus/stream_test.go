@@ -231,8 +231,9 @@ func TestLeader_IsNotDeposedByTheResponseOfARemovedReplica(t *testing.T) {
 func TestPlaceholder_IgnoresALateTransfer(t *testing.T) {
 	g, leader := newStreamingGroup(t, 4, 0)
 	require.NoError(t, removeMember(leader, 2))
+	removalIndex := leader.log.lastIndex
 	g.runUntilIdle(deliverAll)
-	g.deliverMessage(wire.Message{Kind: kindHeartbeat, From: 1, To: 2, Term: leader.term, Commit: leader.changeIndex})
+	g.deliverMessage(wire.Message{Kind: kindHeartbeat, From: 1, To: 2, Term: leader.term, Commit: removalIndex})
 	g.deliverMessage(wire.Message{Kind: kindTimeoutNow, From: 1, To: 2, Term: leader.term})
 	require.Equal(t, leader.term, g.hosts[2].replica.term)
 }

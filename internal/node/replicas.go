@@ -100,11 +100,7 @@ func (w *worker) applyTopology() {
 // activateReplicas starts each replica that has evidence of a current disk, once
 // no reachable peer has found any of an old one.
 func (w *worker) activateReplicas() (anyPending bool) {
-	topology := w.store.node.LoadTopology()
-	isVerified := func(nodeID uint32) bool {
-		// A node that has left the cluster can never answer.
-		return w.getLink(nodeID).IsVerified() || (nodeID < topology.NextNodeId && findDescriptor(topology, nodeID) == nil)
-	}
+	isVerified := func(nodeID uint32) bool { return w.getLink(nodeID).IsVerified() }
 	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.hasQueriedTopologies() && w.store.ctx.Err() == nil
 	loss := w.store.getPossibleLoss()
 	for _, hosted := range w.replicas {

@@ -42,14 +42,12 @@ const (
 // whose rejection of a pre-vote has named its last entry in Index and LogTerm.
 const KindCampaign MessageKind = 104
 
-// The messages that give a replica evidence of a removal that it has missed. Earlier releases ignore them.
+// The messages that give a replica evidence of the membership changes that it has missed. Earlier releases ignore them.
 const (
-	// KindSightings asks a voter which boots of the other voters it has seen. Index is the leader's membership version.
+	// KindSightings asks a voter which boots of the other members it has seen. Index is the leader's membership version.
 	KindSightings MessageKind = 105 + iota
-	// KindSightingsResponse repeats Term and Index. Context is a VoterRemoval with only the sightings.
+	// KindSightingsResponse repeats Term and Index. Context is an Absence with only the sightings.
 	KindSightingsResponse
-	// KindRemovals has a Membership with only its removals in Context. It has no Term, and only an inactive replica takes it.
-	KindRemovals
 )
 
 // envelopeSize covers the length and the shard ID that precede a message.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -54,6 +55,25 @@ func startProcesses(machines ...*simNode) {
 	}
 }
 
+// runOnSecondMachine lets a node end a comparison with another marker while the unaware nodes are down, and leaves it stopped.
+func (s *simulation) runOnSecondMachine(moved *simNode, unaware ...*simNode) (returnToFirstMachine func()) {
+	moved.crashProcess(simdisk.ProcessCrash)
+	backup, firstMarker, secondMarker := moved.getDisk().Clone(), moved.marker.Clone(), new(marker.Marker)
+	s.crashNodes(simdisk.ProcessCrash, unaware...)
+	moved.marker = secondMarker
+	moved.startProcess()
+	for deadline := time.Now().Add(rejoinLimit); !secondMarker.IsCurrent(testedShard); time.Sleep(time.Millisecond) {
+		require.True(s.t, time.Now().Before(deadline), "the comparison has not finished")
+	}
+	moved.crashProcess(simdisk.ProcessCrash)
+	startProcesses(unaware...)
+	return func() {
+		require.True(s.t, s.monitor.reserveDamage(moved))
+		moved.restoreDirectory(backup)
+		moved.marker = firstMarker
+	}
+}
+
 // Three of five voters run, but one of them knows six.
 func TestMissedRemoval_BlocksNoMajority(t *testing.T) {
 	for name, restartsAll := range map[string]bool{"one restart": false, "three restarts": true} {
@@ -77,25 +97,14 @@ func TestMissedRemoval_BlocksNoMajority(t *testing.T) {
 func TestMissedRemoval_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
 	runRemovalScenario(t, func(s *simulation, nodes removalNodes) {
 		key, moved := s.getKey(testedShard, "key"), nodes.outdated
-		moved.crashProcess(simdisk.ProcessCrash)
-		backup, firstMarker, secondMarker := moved.getDisk().Clone(), moved.marker.Clone(), new(marker.Marker)
-		s.crashNodes(simdisk.ProcessCrash, nodes.firstPair...)
-		moved.marker = secondMarker
-		moved.startProcess()
-		for deadline := time.Now().Add(rejoinLimit); !secondMarker.IsCurrent(testedShard); time.Sleep(time.Millisecond) {
-			require.True(s.t, time.Now().Before(deadline), "the comparison has not finished")
-		}
-		moved.crashProcess(simdisk.ProcessCrash)
-		startProcesses(nodes.firstPair...)
+		returnToFirstMachine := s.runOnSecondMachine(moved, nodes.firstPair...)
 		s.removeVoter(nodes)
 		s.crashNodes(simdisk.ProcessCrash, nodes.firstPair...)
 		moved.startProcess()
 		s.applyRequest(newIncrement(key))
 		s.crashNodes(simdisk.ProcessCrash, moved, nodes.secondPair[0], nodes.secondPair[1])
 
-		require.True(s.t, s.monitor.reserveDamage(moved))
-		moved.restoreDirectory(backup)
-		moved.marker = firstMarker
+		returnToFirstMachine()
 		startProcesses(moved, nodes.firstPair[0], nodes.firstPair[1])
 		time.Sleep(5 * time.Second)
 		s.requireRefusal(key, nodes.firstPair...)
@@ -108,5 +117,53 @@ func TestMissedRemoval_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) 
 		}))
 		s.startNodes()
 		require.Equal(s.t, "2", s.readValue(key))
+	})
+}
+
+func (s *simulation) rebuildNode(rebuilt *simNode) {
+	rebuilt.reserveDamage()
+	rebuilt.loseDisk()
+	rebuilt.startProcess()
+	s.waitUntil(rejoinLimit, "the rebuild of "+rebuilt.host, func() error {
+		status, err := rebuilt.getStatus()
+		if err == nil && !status.Ready {
+			err = errors.New("the node is not ready")
+		}
+		return err
+	})
+	time.Sleep(time.Second)
+}
+
+func TestMissedRebuild_BlocksNoMajority(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, others []*simNode) {
+		key, outdated := s.getKey(testedShard, "key"), others[0]
+		s.stopWorkload()
+		outdated.crashProcess(simdisk.ProcessCrash)
+		s.rebuildNode(others[1])
+		s.applyRequest(newIncrement(key))
+		s.crashNodes(simdisk.ProcessCrash, others[2:]...)
+		outdated.startProcess()
+		require.Equal(s.t, "1", s.readValue(key))
+	})
+}
+
+// One of the three voters that have seen the node on another machine is rebuilt, and the other two stop.
+func TestMissedRebuild_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, unaware *simNode, others []*simNode) {
+		key, moved, rebuilt := s.getKey(testedShard, "key"), others[0], others[1]
+		s.stopWorkload()
+		returnToFirstMachine := s.runOnSecondMachine(moved, unaware)
+		s.rebuildNode(rebuilt)
+		s.crashNodes(simdisk.ProcessCrash, unaware, rebuilt)
+		moved.startProcess()
+		s.applyRequest(newIncrement(key))
+		s.crashNodes(simdisk.ProcessCrash, moved, others[2], others[3])
+
+		returnToFirstMachine()
+		startProcesses(moved, unaware, rebuilt)
+		time.Sleep(5 * time.Second)
+		s.requireRefusal(key, unaware, rebuilt)
+		s.startNodes()
+		require.Equal(s.t, "1", s.readValue(key))
 	})
 }

@@ -897,9 +897,12 @@ type Membership struct {
 	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplicaId uint64    `protobuf:"varint,3,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
-	// The latest removals of surplus voters, in order, unless every voter has stored them.
-	// An entry that changes only this field keeps the version. Earlier releases ignore it.
-	Removals []*VoterRemoval `protobuf:"bytes,4,rep,name=removals,proto3" json:"removals,omitempty"`
+	// Each change sets needs_poll. The leader then collects the voters' sightings, and logs the
+	// membership again with the same version and these results. Earlier releases ignore them.
+	NeedsPoll     bool   `protobuf:"varint,5,opt,name=needs_poll,json=needsPoll,proto3" json:"needs_poll,omitempty"`
+	PolledVersion uint64 `protobuf:"varint,6,opt,name=polled_version,json=polledVersion,proto3" json:"polled_version,omitempty"`
+	// The members that had not stored polled_version.
+	Absences []*Absence `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
 	// Absent unless recover created this membership or a predecessor of it.
 	Origin        *RecoveryOrigin `protobuf:"bytes,60,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -957,9 +960,23 @@ func (x *Membership) GetNextReplicaId() uint64 {
 	return 0
 }
 
-func (x *Membership) GetRemovals() []*VoterRemoval {
+func (x *Membership) GetNeedsPoll() bool {
 	if x != nil {
-		return x.Removals
+		return x.NeedsPoll
+	}
+	return false
+}
+
+func (x *Membership) GetPolledVersion() uint64 {
+	if x != nil {
+		return x.PolledVersion
+	}
+	return 0
+}
+
+func (x *Membership) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
 	}
 	return nil
 }
@@ -971,34 +988,31 @@ func (x *Membership) GetOrigin() *RecoveryOrigin {
 	return nil
 }
 
-// VoterRemoval is the evidence with which a replica that has missed a removal may count it.
-type VoterRemoval struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the membership that results from the removal of replica_id.
-	Version   uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	ReplicaId uint64 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	// The voters that have reported their sightings after they had stored the removal. Empty until a majority has.
-	ReporterIds []uint64 `protobuf:"varint,3,rep,packed,name=reporter_ids,json=reporterIds,proto3" json:"reporter_ids,omitempty"`
-	// What they had seen of the other voters.
-	Sightings     []*Sighting `protobuf:"bytes,4,rep,name=sightings,proto3" json:"sightings,omitempty"`
+// Absence is the evidence with which a replica that has missed changes may count the later voters.
+type Absence struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// A majority has reported its sightings of the replica after each change since this version.
+	FirstVersion  uint64      `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	Sightings     []*Sighting `protobuf:"bytes,3,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VoterRemoval) Reset() {
-	*x = VoterRemoval{}
+func (x *Absence) Reset() {
+	*x = Absence{}
 	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VoterRemoval) String() string {
+func (x *Absence) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VoterRemoval) ProtoMessage() {}
+func (*Absence) ProtoMessage() {}
 
-func (x *VoterRemoval) ProtoReflect() protoreflect.Message {
+func (x *Absence) ProtoReflect() protoreflect.Message {
 	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1010,33 +1024,26 @@ func (x *VoterRemoval) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VoterRemoval.ProtoReflect.Descriptor instead.
-func (*VoterRemoval) Descriptor() ([]byte, []int) {
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
 	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *VoterRemoval) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *VoterRemoval) GetReplicaId() uint64 {
+func (x *Absence) GetReplicaId() uint64 {
 	if x != nil {
 		return x.ReplicaId
 	}
 	return 0
 }
 
-func (x *VoterRemoval) GetReporterIds() []uint64 {
+func (x *Absence) GetFirstVersion() uint64 {
 	if x != nil {
-		return x.ReporterIds
+		return x.FirstVersion
 	}
-	return nil
+	return 0
 }
 
-func (x *VoterRemoval) GetSightings() []*Sighting {
+func (x *Absence) GetSightings() []*Sighting {
 	if x != nil {
 		return x.Sightings
 	}
@@ -3867,20 +3874,22 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xf2\x01\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\xb3\x02\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
-	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x128\n" +
-	"\bremovals\x18\x04 \x03(\v2\x1c.onelog.node.v1.VoterRemovalR\bremovals\x126\n" +
-	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\xa2\x01\n" +
-	"\fVoterRemoval\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
+	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12!\n" +
-	"\freporter_ids\x18\x03 \x03(\x04R\vreporterIds\x126\n" +
-	"\tsightings\x18\x04 \x03(\v2\x18.onelog.node.v1.SightingR\tsightings\"c\n" +
+	"needs_poll\x18\x05 \x01(\bR\tneedsPoll\x12%\n" +
+	"\x0epolled_version\x18\x06 \x01(\x04R\rpolledVersion\x123\n" +
+	"\babsences\x18\a \x03(\v2\x17.onelog.node.v1.AbsenceR\babsences\x126\n" +
+	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\x85\x01\n" +
+	"\aAbsence\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12#\n" +
+	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\x126\n" +
+	"\tsightings\x18\x03 \x03(\v2\x18.onelog.node.v1.SightingR\tsightings\"c\n" +
 	"\bSighting\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1f\n" +
@@ -4209,7 +4218,7 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*Restore)(nil),                     // 10: onelog.node.v1.Restore
 	(*Member)(nil),                      // 11: onelog.node.v1.Member
 	(*Membership)(nil),                  // 12: onelog.node.v1.Membership
-	(*VoterRemoval)(nil),                // 13: onelog.node.v1.VoterRemoval
+	(*Absence)(nil),                     // 13: onelog.node.v1.Absence
 	(*Sighting)(nil),                    // 14: onelog.node.v1.Sighting
 	(*RecoveryOrigin)(nil),              // 15: onelog.node.v1.RecoveryOrigin
 	(*AppliedState)(nil),                // 16: onelog.node.v1.AppliedState
@@ -4257,9 +4266,9 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	10, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	9,  // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	11, // 7: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	13, // 8: onelog.node.v1.Membership.removals:type_name -> onelog.node.v1.VoterRemoval
+	13, // 8: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
 	15, // 9: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	14, // 10: onelog.node.v1.VoterRemoval.sightings:type_name -> onelog.node.v1.Sighting
+	14, // 10: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
 	12, // 11: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
 	20, // 12: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
 	19, // 13: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind

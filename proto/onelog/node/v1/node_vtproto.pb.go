@@ -263,6 +263,8 @@ func (m *Membership) CloneVT() *Membership {
 	r := new(Membership)
 	r.Version = m.Version
 	r.NextReplicaId = m.NextReplicaId
+	r.NeedsPoll = m.NeedsPoll
+	r.PolledVersion = m.PolledVersion
 	r.Origin = m.Origin.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -271,12 +273,12 @@ func (m *Membership) CloneVT() *Membership {
 		}
 		r.Members = tmpContainer
 	}
-	if rhs := m.Removals; rhs != nil {
-		tmpContainer := make([]*VoterRemoval, len(rhs))
+	if rhs := m.Absences; rhs != nil {
+		tmpContainer := make([]*Absence, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Removals = tmpContainer
+		r.Absences = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -289,18 +291,13 @@ func (m *Membership) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *VoterRemoval) CloneVT() *VoterRemoval {
+func (m *Absence) CloneVT() *Absence {
 	if m == nil {
-		return (*VoterRemoval)(nil)
+		return (*Absence)(nil)
 	}
-	r := new(VoterRemoval)
-	r.Version = m.Version
+	r := new(Absence)
 	r.ReplicaId = m.ReplicaId
-	if rhs := m.ReporterIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ReporterIds = tmpContainer
-	}
+	r.FirstVersion = m.FirstVersion
 	if rhs := m.Sightings; rhs != nil {
 		tmpContainer := make([]*Sighting, len(rhs))
 		for k, v := range rhs {
@@ -315,7 +312,7 @@ func (m *VoterRemoval) CloneVT() *VoterRemoval {
 	return r
 }
 
-func (m *VoterRemoval) CloneMessageVT() proto.Message {
+func (m *Absence) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1542,17 +1539,23 @@ func (this *Membership) EqualVT(that *Membership) bool {
 	if this.NextReplicaId != that.NextReplicaId {
 		return false
 	}
-	if len(this.Removals) != len(that.Removals) {
+	if this.NeedsPoll != that.NeedsPoll {
 		return false
 	}
-	for i, vx := range this.Removals {
-		vy := that.Removals[i]
+	if this.PolledVersion != that.PolledVersion {
+		return false
+	}
+	if len(this.Absences) != len(that.Absences) {
+		return false
+	}
+	for i, vx := range this.Absences {
+		vy := that.Absences[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &VoterRemoval{}
+				p = &Absence{}
 			}
 			if q == nil {
-				q = &VoterRemoval{}
+				q = &Absence{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1572,26 +1575,17 @@ func (this *Membership) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *VoterRemoval) EqualVT(that *VoterRemoval) bool {
+func (this *Absence) EqualVT(that *Absence) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Version != that.Version {
-		return false
-	}
 	if this.ReplicaId != that.ReplicaId {
 		return false
 	}
-	if len(this.ReporterIds) != len(that.ReporterIds) {
+	if this.FirstVersion != that.FirstVersion {
 		return false
-	}
-	for i, vx := range this.ReporterIds {
-		vy := that.ReporterIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.Sightings) != len(that.Sightings) {
 		return false
@@ -1613,8 +1607,8 @@ func (this *VoterRemoval) EqualVT(that *VoterRemoval) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *VoterRemoval) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*VoterRemoval)
+func (this *Absence) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Absence)
 	if !ok {
 		return false
 	}
@@ -3550,17 +3544,32 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
-	if len(m.Removals) > 0 {
-		for iNdEx := len(m.Removals) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Removals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Absences) > 0 {
+		for iNdEx := len(m.Absences) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Absences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x22
+			dAtA[i] = 0x3a
 		}
+	}
+	if m.PolledVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PolledVersion))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.NeedsPoll {
+		i--
+		if m.NeedsPoll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.NextReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReplicaId))
@@ -3587,7 +3596,7 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *VoterRemoval) MarshalVT() (dAtA []byte, err error) {
+func (m *Absence) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3600,12 +3609,12 @@ func (m *VoterRemoval) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *VoterRemoval) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Absence) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *VoterRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Absence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3626,36 +3635,16 @@ func (m *VoterRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x22
+			dAtA[i] = 0x1a
 		}
 	}
-	if len(m.ReporterIds) > 0 {
-		var pksize2 int
-		for _, num := range m.ReporterIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.ReporterIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.ReplicaId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
+	if m.FirstVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstVersion))
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Version != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+	if m.ReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -6405,8 +6394,14 @@ func (m *Membership) SizeVT() (n int) {
 	if m.NextReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextReplicaId))
 	}
-	if len(m.Removals) > 0 {
-		for _, e := range m.Removals {
+	if m.NeedsPoll {
+		n += 2
+	}
+	if m.PolledVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PolledVersion))
+	}
+	if len(m.Absences) > 0 {
+		for _, e := range m.Absences {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6419,24 +6414,17 @@ func (m *Membership) SizeVT() (n int) {
 	return n
 }
 
-func (m *VoterRemoval) SizeVT() (n int) {
+func (m *Absence) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Version != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
-	}
 	if m.ReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
 	}
-	if len(m.ReporterIds) > 0 {
-		l = 0
-		for _, e := range m.ReporterIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.FirstVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstVersion))
 	}
 	if len(m.Sightings) > 0 {
 		for _, e := range m.Sightings {
@@ -9187,9 +9175,48 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPoll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsPoll = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolledVersion", wireType)
+			}
+			m.PolledVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolledVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Removals", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Absences", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9216,8 +9243,8 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Removals = append(m.Removals, &VoterRemoval{})
-			if err := m.Removals[len(m.Removals)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Absences = append(m.Absences, &Absence{})
+			if err := m.Absences[len(m.Absences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9279,7 +9306,7 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *VoterRemoval) UnmarshalVT(dAtA []byte) error {
+func (m *Absence) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -9302,32 +9329,13 @@ func (m *VoterRemoval) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: VoterRemoval: wiretype end group for non-group")
+			return fmt.Errorf("proto: Absence: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: VoterRemoval: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Absence: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
-			}
-			m.Version = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
 			}
@@ -9346,83 +9354,26 @@ func (m *VoterRemoval) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion", wireType)
+			}
+			m.FirstVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.ReporterIds = append(m.ReporterIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.ReporterIds) == 0 {
-					m.ReporterIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ReporterIds = append(m.ReporterIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReporterIds", wireType)
 			}
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sightings", wireType)
 			}
@@ -17318,9 +17269,48 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPoll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsPoll = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PolledVersion", wireType)
+			}
+			m.PolledVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PolledVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Removals", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Absences", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17347,8 +17337,8 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Removals = append(m.Removals, &VoterRemoval{})
-			if err := m.Removals[len(m.Removals)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Absences = append(m.Absences, &Absence{})
+			if err := m.Absences[len(m.Absences)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -17410,7 +17400,7 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *VoterRemoval) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Absence) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -17433,32 +17423,13 @@ func (m *VoterRemoval) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: VoterRemoval: wiretype end group for non-group")
+			return fmt.Errorf("proto: Absence: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: VoterRemoval: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Absence: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
-			}
-			m.Version = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaId", wireType)
 			}
@@ -17477,83 +17448,26 @@ func (m *VoterRemoval) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 3:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersion", wireType)
+			}
+			m.FirstVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.ReporterIds = append(m.ReporterIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.ReporterIds) == 0 {
-					m.ReporterIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.ReporterIds = append(m.ReporterIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReporterIds", wireType)
 			}
-		case 4:
+		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sightings", wireType)
 			}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/wire"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // newGroupWithDownNodes returns a group that node 1 leads.
@@ -37,13 +36,18 @@ func (g *testGroup) canActivateWithMarker(recordCount int) bool {
 	r.AssumeCurrent()
 	g.downNodeIDs = []uint32{3, 4, 6, 7}
 	g.startCampaign(2)
-	g.runUntilIdle(connectNodes(2, 5))
-	return r.CanActivate(func(nodeID uint32) bool { return nodeID <= 2 })
+	for range retryTicks {
+		if g.runUntilIdle(connectNodes(2, 5)); r.CanActivate(func(nodeID uint32) bool { return nodeID <= 2 }) {
+			return true
+		}
+		r.Tick()
+	}
+	return false
 }
 
 func isNoSightingsResponse(m wire.Message) bool { return m.Kind != wire.KindSightingsResponse }
 
-func TestRemoval_LetsAReplicaThatMissedItCompleteAMajority(t *testing.T) {
+func TestAbsence_LetsAReplicaThatMissedRemovalsCompleteAMajority(t *testing.T) {
 	for _, voterCount := range []uint32{6, 7} {
 		g := newGroupWithDownNodes(t, voterCount, 5, 6, 7)
 		for nodeID := voterCount; nodeID > 5; nodeID-- {
@@ -53,52 +57,47 @@ func TestRemoval_LetsAReplicaThatMissedItCompleteAMajority(t *testing.T) {
 	}
 }
 
-func TestRemoval_IsNoEvidenceForALogThatLacksASeenBoot(t *testing.T) {
-	g := newGroupWithDownNodes(t, 6, 5, 6)
+// The witness of the first poll is gone at the second.
+func TestAbsence_IsNoEvidenceForALogThatLacksASeenBoot(t *testing.T) {
+	g := newGroupWithDownNodes(t, 7, 5, 6, 7)
 	g.seenBootID = 1
+	g.removeVoter(7, deliverAll)
+	g.seenBootID = 0
 	g.removeVoter(6, deliverAll)
 	require.False(t, g.canActivateWithMarker(len(g.hosts[5].records)))
 }
 
-func TestRemoval_IsNoEvidenceForAnOldCopyOfAReporter(t *testing.T) {
-	g := newGroupWithDownNodes(t, 6, 4, 6)
+func TestAbsence_IsNoEvidenceForAnOldCopyOfAReporter(t *testing.T) {
+	g := newGroupWithDownNodes(t, 7, 6, 7)
 	recordCount := len(g.hosts[5].records)
+	g.removeVoter(7, deliverAll)
+	g.downNodeIDs = []uint32{5, 6, 7}
 	g.removeVoter(6, deliverAll)
-	r := g.rollBack(5, recordCount)
-	r.AssumeCurrent()
-	encoded, err := g.hosts[1].replica.membership.MarshalVT()
-	require.NoError(t, err)
-	r.acceptRemovals(&wire.Message{Context: encoded})
-	require.Empty(t, r.activation.removedIDs)
+	require.False(t, g.canActivateWithMarker(recordCount))
 }
 
-func TestRemoval_IsEvidenceOnlyForTheNextVersionAndWithEnoughReporters(t *testing.T) {
-	for _, test := range []struct {
-		version     uint64
-		reporterIDs []uint64
-		expectedIDs []uint64
-	}{{2, []uint64{1, 2, 3}, []uint64{6}}, {3, []uint64{1, 2, 3}, nil}, {2, []uint64{1, 2, 7}, nil}} {
-		r := newTestGroup(t, 6).rollBack(5, 0)
-		r.AssumeCurrent()
-		encoded, err := (&nodev1.Membership{Removals: []*nodev1.VoterRemoval{
-			{Version: test.version, ReplicaId: 6, ReporterIds: test.reporterIDs, Sightings: []*nodev1.Sighting{{ReplicaId: 5}}},
-		}}).MarshalVT()
-		require.NoError(t, err)
-		r.acceptRemovals(&wire.Message{Context: encoded})
-		require.Equal(t, test.expectedIDs, r.activation.removedIDs, "%+v", test)
+func TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll(t *testing.T) {
+	for _, unpolledNodeID := range []uint32{6, 7} {
+		g := newGroupWithDownNodes(t, 8, 5, 6, 7)
+		for nodeID := uint32(8); nodeID > 5; nodeID-- {
+			isDelivered := func(m wire.Message) bool { return nodeID != unpolledNodeID || isNoSightingsResponse(m) }
+			g.removeVoter(nodeID, isDelivered)
+			g.tickLeader(1, stableTicks, isDelivered)
+		}
+		require.False(t, g.canActivateWithMarker(len(g.hosts[5].records)), "no poll after the removal of node %d", unpolledNodeID)
 	}
 }
 
 // Node 4 could lose the removal in a restart, and then answer a comparison without it.
-func TestRemoval_TakesNoReportOfAVoterThatHasNotStoredIt(t *testing.T) {
+func TestAbsence_TakesNoReportOfAVoterThatHasNotStoredTheChange(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5)
 	g.hosts[4].isStalled = true
-	g.removeVoter(6, deliverAll)
+	g.removeVoter(6, func(m wire.Message) bool { return m.From != 3 || isNoSightingsResponse(m) })
 	require.EqualValues(t, 2, g.hosts[4].replica.membership.Version)
-	require.Equal(t, []uint64{1, 2, 3}, g.hosts[1].replica.membership.Removals[0].ReporterIds)
+	require.True(t, g.hosts[1].replica.membership.NeedsPoll)
 }
 
-func TestRemoval_EndsWithoutReportsAndTheNextLeaderCollectsThem(t *testing.T) {
+func TestAbsence_IsCollectedByTheNextLeaderAfterAPollWithoutReports(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5, 6)
 	g.removeVoter(6, isNoSightingsResponse)
 	require.True(t, g.hosts[1].replica.GetStatus().IsChangingMembership)
@@ -110,25 +109,40 @@ func TestRemoval_EndsWithoutReportsAndTheNextLeaderCollectsThem(t *testing.T) {
 	require.True(t, g.canActivateWithMarker(len(g.hosts[5].records)))
 }
 
-func TestRemoval_LeavesNoRecordIfAllVotersHaveStoredIt(t *testing.T) {
-	g := newGroupWithDownNodes(t, 6)
-	g.removeVoter(6, deliverAll)
-	status := g.hosts[1].replica.GetStatus()
-	require.EqualValues(t, 2, status.Membership.Version)
-	require.Empty(t, status.Membership.Removals)
-	require.False(t, status.IsChangingMembership)
-}
-
-func TestRemoval_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
+func TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5, 6)
 	g.removeVoter(6, isNoSightingsResponse)
 	require.False(t, g.canActivateWithMarker(len(g.hosts[5].records)))
 	r := g.hosts[5].replica
+	require.False(t, r.TrustDisk())
 	for range stableTicks {
-		require.False(t, r.TrustDisk())
 		r.Tick()
 	}
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4 6] have not answered")
 	require.True(t, r.TrustDisk())
 	require.True(t, r.CanActivate(func(uint32) bool { return false }))
+}
+
+// Other stores run on the nodes of all voters that the replica knows.
+func TestMarker_WithoutHandshakesIsReplacedByAComparison(t *testing.T) {
+	g := newLedGroupOfFive(t)
+	recordCount := len(g.hosts[3].records)
+	g.submitOperation(1, "acknowledged")
+	g.runUntilIdle(deliverAll)
+	r := g.rollBack(3, recordCount)
+	r.AssumeCurrent()
+	r.membership = r.membership.CloneVT()
+	r.membership.Version--
+	for _, voter := range r.membership.Members {
+		if voter.NodeId != 3 {
+			voter.StoreId++
+		}
+	}
+	require.False(t, g.runComparison(r, deliverAll))
+	for range 2 {
+		g.hosts[1].replica.Audit()
+		g.runComparison(r, deliverAll)
+	}
+	require.True(t, r.IsActive())
+	require.False(t, r.IsDiskCurrent())
 }

@@ -1,0 +1,44 @@
+package main
+
+func init() { mutations = append(mutations, absenceMutations...) }
+
+const absenceFile = "internal/consensus/absence.go"
+
+// absenceMutations each break one condition under which a marker counts after membership changes that its replica has missed.
+var absenceMutations = []mutation{
+	{
+		name:         "handshake_of_another_store",
+		replacements: []replacement{{"internal/consensus/activation.go", "g.host.GetLink(voter.NodeId).GetLiveStoreID() == voter.StoreId && ", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedRebuild_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	},
+	{
+		name:         "absence_despite_unknown_boot",
+		replacements: []replacement{{absenceFile, " && !slices.ContainsFunc(absence.Sightings, isUnknownBoot)", " && isUnknownBoot != nil"}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedRemoval_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	},
+	{
+		name:         "absence_of_later_versions",
+		replacements: []replacement{{absenceFile, " && absence.FirstVersion <= g.membership.Version", ""}},
+		tests:        []testName{{"internal/consensus", "TestAbsence_IsNoEvidenceForAnOldCopyOfAReporter"}},
+	},
+	{
+		name:         "absence_across_unpolled_change",
+		replacements: []replacement{{absenceFile, " && g.membership.PolledVersion == previousVersion", ""}},
+		tests:        []testName{{"internal/consensus", "TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll"}},
+	},
+	{
+		name:         "absence_before_its_poll",
+		replacements: []replacement{{absenceFile, "later.PolledVersion == later.Version && ", ""}},
+		tests:        []testName{{"internal/consensus", "TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll"}},
+	},
+	{
+		name:         "sightings_before_their_sync",
+		replacements: []replacement{{absenceFile, " || !g.hasStoredChange(voter)", ""}},
+		tests:        []testName{{"internal/consensus", "TestAbsence_TakesNoReportOfAVoterThatHasNotStoredTheChange"}},
+	},
+	{
+		name:         "marker_outlives_comparison",
+		replacements: []replacement{{"internal/consensus/comparison.go", "= nil, true, false, nil", "= nil, true, a.isCurrent, nil"}},
+		tests:        []testName{{"internal/consensus", "TestMarker_WithoutHandshakesIsReplacedByAComparison"}},
+	},
+}
