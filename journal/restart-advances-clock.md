@@ -24,6 +24,11 @@ does a negative one, which delay can imitate. A copyset measures no other nodes.
 | Store the difference from the wall clock | The same |
 | Keep the leads in the log's node state | Earlier releases would read them as sightings |
 
+**Two regressions,** which an independent check by a model found. Two nodes missed a step of 8 s by `accept-clock` and continued their clocks. The reboot of a third then set cluster time back, and a TTL of 10 s lasted 18 s,
+because its start was bounded by the lower median of its four peers. Its own former clock now votes in that median (`TestReboot_KeepsAStepThatAMinorityHasMissed`). And after a rollback to format version 4 and
+`accept-clock`, upgraded nodes subtracted leads that no longer existed. The file now names its boot, and any but the next boot needs the wall clock to confirm a lead. A node that has missed a small step still keeps its time,
+because it cannot tell that step from clocks that were ahead all along.
+
 **What cannot be fixed.** A rebooted node none of whose measured peers has kept running has no clock that measured the outage. It believes the wall clocks, as a start of all nodes does.
 A lead is as exact as a sample, so it can be short by the network's least delay, and it is stored half a second after it changes.
 

@@ -198,14 +198,18 @@ func (c *Cluster) continueSteadyClock(decided int64, samples Samples) int64 {
 		wall, _ := selectMedian(append(samples.PeerWall, samples.Wall), 0)
 		candidates = append([]int64{wall}, samples.PeerSteady...)
 	}
-	// The previous process may have been in a slower majority.
-	steady := decided
-	for _, candidate := range candidates {
-		if IsAgreement(candidate, decided) {
-			steady = min(steady, candidate)
-		}
+	disagrees := func(offset int64) bool { return !IsAgreement(offset, decided) }
+	if candidates = slices.DeleteFunc(slices.Clone(candidates), disagrees); len(candidates) == 0 {
+		return decided
 	}
-	return steady
+	// The previous process may have been in a slower majority.
+	steady := slices.Min(candidates)
+	if len(samples.FormerSteady) == 0 {
+		return min(steady, decided)
+	}
+	// Delay can raise every candidate, so the median bounds them. Without this node's vote, a late minority would be half of its peers.
+	median, _ := selectMedian(append(slices.DeleteFunc(slices.Clone(samples.PeerSteady), disagrees), steady), 0)
+	return min(steady, median)
 }
 
 // selectSteadyMedian lets the wall clock break a tie.

@@ -113,3 +113,17 @@ func TestCluster_ContinuesItsPreviousClockButLeadsNoStartOfAllNodesAhead(t *test
 		require.Equal(t, test.expected, steady, "%+v", test)
 	}
 }
+
+func TestCluster_StartsFromItsFormerClockUpToTheMedian(t *testing.T) {
+	for expected, samples := range map[int64]Samples{
+		8000: {PeerSteady: []int64{0, 0, 8000, 8000}, FormerSteady: []int64{8000, 8000, 8000, 8000}},
+		1:    {PeerSteady: []int64{1, 1, 1, 1}, FormerSteady: []int64{700, 700, 700, 700}},
+		0:    {PeerSteady: []int64{8000, 8000}, FormerSteady: []int64{0, 8000}},
+	} {
+		c := NewCluster()
+		samples.NodeCount, samples.IsComplete = 5, true
+		c.UpdateOffsets(samples)
+		steady, _ := c.GetSteadyOffset()
+		require.Equal(t, expected, steady)
+	}
+}

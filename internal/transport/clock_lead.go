@@ -19,7 +19,7 @@ const (
 // reboot derives it from the stored leads, because the peers that still run may be those that are ahead.
 type clockLead struct {
 	leadMs int64
-	// bootID identifies the peer's process that was measured.
+	// bootID identifies the peer's process that was measured. It is 0 if this node's clock may have changed since.
 	bootID uint64
 }
 
@@ -52,6 +52,9 @@ func (t *Transport) EncodeClockLeads() (encoded []byte) {
 		lead := peer.clockLead
 		peer.mutex.Unlock()
 		if lead.leadMs != 0 && t.config.ResolveAddress(peer.nodeID) != "" {
+			if len(encoded) == 0 {
+				encoded = binary.AppendUvarint(encoded, t.config.Log.GetPosition().BootNumber)
+			}
 			encoded = binary.AppendUvarint(encoded, uint64(peer.nodeID))
 			encoded = binary.LittleEndian.AppendUint64(encoded, uint64(lead.leadMs))
 			encoded = binary.LittleEndian.AppendUint64(encoded, lead.bootID)
@@ -62,10 +65,16 @@ func (t *Transport) EncodeClockLeads() (encoded []byte) {
 
 // LoadClockLeads takes a result of EncodeClockLeads. It must precede Start.
 func (t *Transport) LoadClockLeads(encoded []byte) error {
-	for decoder := wire.NewDecoder(encoded); decoder.Len() > 0; {
+	decoder := wire.NewDecoder(encoded)
+	// An earlier release may have run since, which steps its clock and keeps no leads.
+	isCurrent := decoder.Len() > 0 && decoder.ReadUvarint()+1 == t.config.Log.GetPosition().BootNumber
+	for decoder.Len() > 0 {
 		nodeID, lead := uint32(decoder.ReadUvarint()), clockLead{leadMs: int64(decoder.ReadUint64()), bootID: decoder.ReadUint64()}
 		if err := decoder.Err(); err != nil {
 			return fmt.Errorf("decode clock leads: %w", err)
+		}
+		if !isCurrent {
+			lead.bootID = 0
 		}
 		peer := t.GetPeer(nodeID)
 		peer.mutex.Lock()

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 )
 
 func TestClockLead_YieldsNoLaterClockThanTheFormerOne(t *testing.T) {
@@ -26,18 +28,35 @@ func TestClockLead_YieldsNoLaterClockThanTheFormerOne(t *testing.T) {
 	}
 }
 
+type bootedLog struct {
+	idleLog
+	bootNumber uint64
+}
+
+func (l bootedLog) GetPosition() logstore.Position {
+	return logstore.Position{BootNumber: l.bootNumber}
+}
+
 func TestClockLeads_SurviveEncodingForKnownNodesAndMeasurableDifferences(t *testing.T) {
-	config := Config{ResolveAddress: func(nodeID uint32) string { return map[bool]string{true: "host"}[nodeID < 6] }}
-	source, target := &Transport{config: config}, &Transport{config: config}
+	newTransport := func(bootNumber uint64) *Transport {
+		resolveAddress := func(nodeID uint32) string { return map[bool]string{true: "host"}[nodeID < 6] }
+		return &Transport{config: Config{ResolveAddress: resolveAddress, Log: bootedLog{bootNumber: bootNumber}}}
+	}
+	source := newTransport(1)
+	require.Empty(t, source.EncodeClockLeads())
 	for nodeID, leadMs := range map[uint32]int64{1: maxLeadRiseMs, 2: -maxLeadFallMs, 3: 2, 4: -8000, 5: 3_600_000, 6: 8000} {
 		source.GetPeer(nodeID).clockLead.addSample(leadMs, 7)
 	}
 	encoded := source.EncodeClockLeads()
-	require.NoError(t, target.LoadClockLeads(encoded))
-	leads := map[uint32]clockLead{}
-	for _, peer := range target.ListPeers() {
-		leads[peer.nodeID] = peer.clockLead
+	// Only the next boot knows that the leads were current at the end of the previous one.
+	for bootNumber, peerBootID := range map[uint64]uint64{2: 7, 3: 0} {
+		target := newTransport(bootNumber)
+		require.NoError(t, target.LoadClockLeads(encoded))
+		leads := map[uint32]clockLead{}
+		for _, peer := range target.ListPeers() {
+			leads[peer.nodeID] = peer.clockLead
+		}
+		require.Equal(t, map[uint32]clockLead{3: {2, peerBootID}, 4: {-8000, peerBootID}}, leads)
+		require.Error(t, target.LoadClockLeads(encoded[:len(encoded)-1]))
 	}
-	require.Equal(t, map[uint32]clockLead{3: {2, 7}, 4: {-8000, 7}}, leads)
-	require.Error(t, target.LoadClockLeads(encoded[:len(encoded)-1]))
 }

@@ -23,7 +23,7 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "restart_advances_steady_clock",
-		replacements: []replacement{{"internal/clock/cluster.go", "steady = min(steady, candidate)", ""}},
+		replacements: []replacement{{"internal/clock/cluster.go", "slices.Min(candidates)", "decided"}},
 		tests:        []testName{{"internal/clock", "TestCluster_StartsFromTheEarliestPeerThatAgreesAndNotFromItsWallClock"}},
 	},
 	{
@@ -50,6 +50,11 @@ var timeMutations = []mutation{
 		name:         "result_expires_before_later_clocks_deadline",
 		replacements: []replacement{{"internal/kv/idempotency.go", "= 2 * clock.MaxDeviationMs", "= 0 * clock.MaxDeviationMs"}},
 		tests:        []testName{{"internal/kv", "TestRepeat_DatedByALaterClockIsNotAppliedAgain"}},
+	},
+	{
+		name:         "reboot_joins_late_minority",
+		replacements: []replacement{{"internal/clock/cluster.go", "return min(steady, median)", "return min(steady, median, decided)"}},
+		tests:        []testName{nameSimulationTest("TestReboot_KeepsAStepThatAMinorityHasMissed")},
 	},
 	{
 		name:         "ttl_ignores_later_slew",

@@ -187,6 +187,23 @@ func TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks(t *testing.T) {
 	}
 }
 
+func TestReboot_KeepsAStepThatAMinorityHasMissed(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...)
+		setClocks(8*time.Second, s.nodes...)
+		s.acceptWallClocks()
+		s.startNodes()
+		s.waitUntilHealthy()
+		time.Sleep(2 * time.Second)
+		s.nodes[0].crashProcess(simdisk.PowerLoss)
+		s.startNodes()
+		s.waitUntilHealthy()
+		require.InDelta(s.t, time.Now().Add(8*time.Second).UnixMilli(), s.nodes[0].requireStatus().ClusterTimeMs, 500)
+	})
+}
+
 func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
 	for name, mode := range map[string]simdisk.CrashMode{"restart": simdisk.ProcessCrash, "reboot": simdisk.PowerLoss} {
 		t.Run(name, func(t *testing.T) {
