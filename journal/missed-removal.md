@@ -41,6 +41,9 @@ durably before its report. So the report has that process's boot or a later one 
 Without an absence that reaches back, R needs handshakes with its own voters or a whole comparison. Beside a bare majority it may then wait, `status` names it, and `trust-disks` ends the wait. That happens if the other voters fail
 within about three syncs after a change, or if the leader or most voters ran an earlier release during one.
 
+The first case is a cost of this fix. At effd5f8, `TestOutdatedMembership_DoesNotKeepAVoterOutOfAnElection/marker` wipes two disks in that interval with 2 of 100 values of `REPLAY_SEED`, 19 and 56, and fails.
+Sending each report with the acknowledgement of the change would close it, but a reporter may then lack the commit and have no absence. That was not built.
+
 The argument does not cover a k that is later than the membership in which R counts. Enough of R's earlier stores must then still run without having met its second process, and R must be cut off from every witness
 that its leader reaches. This was found on paper and has not been reproduced.
 
