@@ -29,6 +29,10 @@ func RecordCopysets(shards []*nodev1.Placement) (recorded []*adminv1.Copyset) {
 // leaves fewer copysets and uses only active nodes. Otherwise it returns the result of Rebalance.
 func RestoreCopysets(topology *nodev1.Topology, recorded []*adminv1.Copyset) []*nodev1.Placement {
 	l, rebalanced := newLayout(topology), Rebalance(topology)
+	// A recorded copyset may have no node left, and only active nodes can refill it.
+	if len(l.active) < l.replicaCount {
+		return rebalanced
+	}
 	l.assignCopysets(recorded)
 	restored := l.rebalanceShards()
 	lacksActiveNode := func(members []int) bool {

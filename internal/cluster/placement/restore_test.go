@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -31,4 +32,19 @@ func TestRestoreCopysets_GivesAValidPlacementForAnOutdatedRecord(t *testing.T) {
 		topology.Shards = RestoreCopysets(topology, recorded)
 		requireValid(t, topology, 2)
 	})
+}
+
+func TestRestoreCopysets_EqualsRebalanceWithTooFewActiveNodes(t *testing.T) {
+	for activeCount := range 3 {
+		topology := createTopology(t, Options{ShardCount: 4, ReplicaCount: 3}, 6)
+		recorded := RecordCopysets(topology.Shards)
+		// All nodes of one recorded copyset are drained and removed.
+		isRemoved := func(node *nodev1.NodeDescriptor) bool { return slices.Contains(recorded[0].NodeIds, node.Id) }
+		topology.Nodes = slices.DeleteFunc(topology.Nodes, isRemoved)
+		applyRebalance(topology)
+		for _, node := range topology.Nodes[activeCount:] {
+			node.State = nodev1.NodeDescriptor_STATE_DEAD
+		}
+		require.Equal(t, Rebalance(topology), RestoreCopysets(topology, recorded), "%d active nodes", activeCount)
+	}
 }
