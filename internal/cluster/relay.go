@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/rpc"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -92,7 +94,11 @@ func (c *Connections) pollWithRelay(ctx context.Context, address string, omitRep
 	defer cancel()
 	for _, relayAddress := range relayAddresses {
 		polls.Go(func() {
-			nodeStatus, err := pollStatus(ctx, c.getNodeThrough(address, relayAddress), omitReplicas)
+			isRelayed := relayAddress != ""
+			nodeStatus, err := pollStatus(ctx, c.getNodeThrough(address, relayAddress), omitReplicas && !isRelayed)
+			if isRelayed && isIsolated(nodeStatus) {
+				nodeStatus, err = nil, errIsolated
+			}
 			results <- pollResult{relayAddress, nodeStatus, err}
 		})
 	}
@@ -104,6 +110,20 @@ func (c *Connections) pollWithRelay(ctx context.Context, address string, omitRep
 	}
 	c.relays.recordPoll(address, result.relayAddress, result.err)
 	return result.status, result.err
+}
+
+var errIsolated = errors.New("the node answers only through a relay, and none of its replicas has a leader")
+
+// isIsolated reports whether a serving node has voters but receives no entry of any shard. Its relayed
+// answer counts as a failed poll, so that the replacement delay runs. A node without voters may be awaiting its rebuild.
+func isIsolated(nodeStatus *nodev1.NodeStatus) bool {
+	isVoter := func(replica *nodev1.ReplicaStatus) bool {
+		member := planner.FindMember(replica.Membership, nodeStatus.Node.GetId())
+		return member != nil && !member.Learner
+	}
+	hasLeader := func(replica *nodev1.ReplicaStatus) bool { return replica.LeaderNodeId != 0 }
+	return planner.IsServing(nodeStatus.GetNode(), nodeStatus) &&
+		slices.ContainsFunc(nodeStatus.Replicas, isVoter) && !slices.ContainsFunc(nodeStatus.Replicas, hasLeader)
 }
 
 // relayedConnection sends unary calls through a relay, and opens streams directly.

@@ -26,3 +26,19 @@ func TestRelayCall_RefusesOtherAddressesAndMethods(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+func TestIsIsolated_RequiresAVoterAndNoLeader(t *testing.T) {
+	newReplica := func(isLearner bool, leaderID uint32) *nodev1.ReplicaStatus {
+		return &nodev1.ReplicaStatus{LeaderNodeId: leaderID, Membership: &nodev1.Membership{Members: []*nodev1.Member{{NodeId: 1, Learner: isLearner}}}}
+	}
+	newStatus := func(state nodev1.NodeStatus_State, replicas ...*nodev1.ReplicaStatus) *nodev1.NodeStatus {
+		return &nodev1.NodeStatus{State: state, Node: &nodev1.NodeDescriptor{Id: 1}, Replicas: replicas}
+	}
+	const active = nodev1.NodeStatus_STATE_ACTIVE
+	require.True(t, isIsolated(newStatus(active, newReplica(false, 0), newReplica(true, 0))))
+	require.False(t, isIsolated(newStatus(active, newReplica(false, 0), newReplica(true, 2))))
+	require.False(t, isIsolated(newStatus(active, newReplica(true, 0))))
+	require.False(t, isIsolated(newStatus(active)))
+	require.False(t, isIsolated(newStatus(nodev1.NodeStatus_STATE_DAMAGED, newReplica(false, 0))))
+	require.False(t, isIsolated(nil))
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,4 +55,22 @@ func TestRepair_ProceedsWhileOneLinkIsCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNode_ThatReachesOnlyOneFollowerIsReplaced(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.shardCount, options.replacementDelay = 6, 1, 5*time.Second
+	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
+		s.stopWorkload()
+		controller := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
+		followers := slices.DeleteFunc(s.getOtherNodes(leader, controller), func(machine *simNode) bool {
+			return findReplica(machine.requireStatus(), testedShard) == nil
+		})
+		isolated, relay := followers[0], followers[1]
+		s.fabric.Partition(getHosts(isolated), getHosts(s.getOtherNodes(isolated, relay)...))
+		s.waitUntil(recoveryTimeout, "all replicas on the connected nodes", func() error {
+			_, err := s.surveyHealthyNodes(s.getOtherNodes(isolated))
+			return err
+		})
+	})
 }
