@@ -28,6 +28,9 @@ A learner receives entries only from its leader, so a cut link between those two
 to a voter that has one. A leader returns no shard to the preferred one while it has a connected learner. Trying the voters in turn was rejected on paper, because it would never end for a learner that reaches nobody.
 A transfer is safe at any time. The cost is that a shard's leadership is balanced only after its rebuild. After the promotion, the new voter lags until the link or the leader changes, like any follower behind a cut link.
 
+This suffices for five replicas and one cut link, which is all that the test covers. [With three, the rebuild is still blocked](cut-link-blocks-rebuild.md).
+The relay also kept [a node that receives nothing](relayed-node-not-replaced.md) from being replaced.
+
 ## Tests
 
 `TestRepair_ProceedsWhileOneLinkIsCut`, `TestPlanner_MovesALeadershipOnlyToAVoterThatReachesTheLearner` and `TestRelayCall_RefusesOtherAddressesAndMethods`.
