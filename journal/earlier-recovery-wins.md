@@ -9,7 +9,7 @@ nodes 3 and 4, and a balance of 20 became 10.
 
 **Fix.**
 
-- A recovery raises the topology version to the Unix time in microseconds, as it already did for memberships. It also does so when the metadata group survives.
+- A recovery derives the topology version from the time, as it already did for memberships. It also does so when the metadata group survives.
 - A node can have an earlier recovery's replicas although the later one has not named it, because no shard needed it. It fences itself when a newer topology lacks a lost store that its own lists.
   The list only grows within one history. The controller ignores the memberships of such a node, which can have higher versions than those of the running shards.
 - The stores of the side that stops [keep their writes](fenced-writes-erased.md).
@@ -25,6 +25,6 @@ named as lost. In the second the command must be repeated anyway, and reads the 
 
 **What remains.** If the second command's clock is behind the first's by more than the time between them, the earlier recovery continues, and answers without the later one's writes. Those stay in the fenced stores, and `status` says so.
 
-**Cost.** Topology versions have 16 digits after a recovery. A metadata leader of an earlier release does not raise the version.
+**Cost.** Topology versions have 19 digits after a recovery. [Three gaps of this fix](overlapping-recoveries.md) were found later.
 
 **Tests.** `TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes` and `TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery` in the simulation.

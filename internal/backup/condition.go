@@ -21,6 +21,20 @@ import (
 // all of them report that ID. No step of another recovery can follow that survey, so a shard
 // never gets parts of two memberships of which the older one can still form a majority.
 
+var errEarlierRelease = errors.New("the node runs an earlier release, with which a recovery can lose more writes; restart it with this release")
+
+// checkReleases refuses a survivor that reports no last write. Its release would not stop for a later recovery that omits it.
+func (r *Recovery) checkReleases() error {
+	for _, descriptor := range r.listServingNodes() {
+		if slices.ContainsFunc(r.survey.Statuses[descriptor.Id].Replicas, func(replica *nodev1.ReplicaStatus) bool {
+			return replica.AppliedIndex > 0 && replica.LastWriteIndex == 0
+		}) {
+			return retry.MarkPermanent(fmt.Errorf("node %d: %w", descriptor.Id, errEarlierRelease))
+		}
+	}
+	return nil
+}
+
 // chooseRecoveryID exceeds the IDs in the survey. Its random part separates two commands that saw the same ones.
 func chooseRecoveryID(survey *cluster.Survey) (recoveryID uint64) {
 	for _, nodeStatus := range survey.Statuses {
@@ -95,7 +109,7 @@ func markFinalRefusal(err error) error {
 	case codes.Aborted:
 		return retry.MarkPermanent(fmt.Errorf("%w; repeat the command once no other one is running", err))
 	case codes.Unimplemented:
-		return retry.MarkPermanent(errors.New("the node runs an earlier release, with which a recovery can lose more writes; restart it with this release"))
+		return retry.MarkPermanent(errEarlierRelease)
 	default:
 		return err
 	}

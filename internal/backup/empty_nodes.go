@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -37,7 +38,8 @@ func (s *recoverySurvey) adoptEmptyNodes(lostNodeIDs []uint32) {
 		status.State, s.emptyNodes = nodev1.NodeStatus_STATE_ACTIVE, append(s.emptyNodes, descriptor)
 	}
 	if len(s.emptyNodes) > 0 {
-		topology.Version, s.Topology = raiseVersion(topology.Version), topology
+		s.Topology = topology
+		topology.Version = raiseVersion(topology.Version, time.Now(), s.getVersionSlot())
 	}
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -67,7 +68,7 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		return err
 	}
 	// The lost nodes may hold an earlier recovery of which no survivor knows. The time makes this one supersede it.
-	version := raiseVersion(topology.Version)
+	version := raiseVersion(topology.Version, time.Now(), r.survey.getVersionSlot())
 	if placements := r.listNewPlacements(); r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
 		topology.Version = version

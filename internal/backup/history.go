@@ -24,8 +24,9 @@ func checkSingleHistory(kept candidate, replicas []candidate, omitsDamaged bool)
 		if !replica.position.IsSupersededBy(kept.position) || replica.Status.Damage != "" && (omitsDamaged || !replica.isFenced) {
 			continue
 		}
-		// Only a fenced store can have passed an earlier fork than the last.
-		if replica.position.MayHaveWritesBeyond(origin) && (replica.isFenced || !replica.position.IsForkUnknown(origin)) {
+		// If both run, kept's recoveries have compared and discarded a replica from before the last fork.
+		isDiscarded := !replica.isFenced && !kept.isFenced && !kept.isBackup && replica.position.IsForkUnknown(origin)
+		if replica.position.MayHaveWritesBeyond(origin) && !isDiscarded {
 			nodeIDs = append(nodeIDs, replica.NodeID)
 		}
 	}

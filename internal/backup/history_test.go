@@ -54,6 +54,7 @@ func TestPlanFromSurvey_KeepsTheWritesOfEachHistory(t *testing.T) {
 		"both, one voter behind":   {replicas: replicas{1: newCopy(1, 1, 1, 2, 3), 2: newHistoryReplica(2, 1, 9, 31, 1, 2, 3), 5: afterFork}, expectedError: "two histories"},
 		"both, without a majority": {replicas: replicas{1: newHistoryReplica(1, 1, 3, 12, 1, 2), 5: afterFork}, expectedError: "two histories"},
 		"both, the later fenced":   {replicas: replicas{1: newHistoryReplica(1, 0, 2, 11, 1), 5: newHistoryReplica(5, 1, 3, 12, 5)}, expectedError: "nodes [1] may"},
+		"fenced after two forks":   {replicas: replicas{1: newHistoryReplica(1, 0, 2, 11, 1), 5: newHistoryReplica(5, 2, 3, 12, 5)}, expectedError: "nodes [1] may"},
 		"two forks ago":            {replicas: replicas{1: newCopy(1, 2, 1), 5: atFork}, expectedError: "two histories"},
 		"disjoint majorities":      {replicas: replicas{1: newCopy(1, 1, 1), 5: afterFork}, expectedError: "voters are changing"},
 		"unapplied entry":          {replicas: replicas{1: unapplied, 2: newCopy(2, 1, 1, 2), 5: afterFork}, expectedError: "voters are changing"},
@@ -82,4 +83,15 @@ func TestPlanFromSurvey_KeepsTheWritesOfEachHistory(t *testing.T) {
 			require.Equal(t, test.sourceNodeID, recovery.Shards[len(recovery.Shards)-1].SourceNodeID)
 		})
 	}
+}
+
+func TestCheckReleases_RefusesASurvivorThatReportsNoLastWrite(t *testing.T) {
+	replica := newHistoryReplica(1, 0, 2, 10, 1)
+	recovery := &Recovery{survey: &recoverySurvey{Survey: &cluster.Survey{
+		Topology: &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{{Id: 1}}},
+		Statuses: map[uint32]*nodev1.NodeStatus{1: {State: nodev1.NodeStatus_STATE_ACTIVE, Replicas: []*nodev1.ReplicaStatus{replica}}},
+	}}}
+	require.ErrorIs(t, recovery.checkReleases(), errEarlierRelease)
+	replica.LastWriteIndex = 1
+	require.NoError(t, recovery.checkReleases())
 }

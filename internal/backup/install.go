@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,12 +22,6 @@ const VersionGap = 1 << 40
 
 // SkipLostVersions returns a multiple of VersionGap that exceeds lastVersion by more than VersionGap.
 func SkipLostVersions(lastVersion uint64) uint64 { return (lastVersion/VersionGap + 2) * VersionGap }
-
-// computeRecoveredCounter also skips the versions that followed an earlier recovery from another copy of the shard. The
-// rounding removes the difference between the copies, and a shard assigns fewer than one version per microsecond.
-func computeRecoveredCounter(lastVersion uint64, now time.Time) uint64 {
-	return SkipLostVersions(lastVersion) + uint64(max(now.UnixMicro(), 0))
-}
 
 // installation creates the first replicas of a shard from a file.
 type installation struct {

@@ -114,6 +114,9 @@ func PlanRecovery(ctx context.Context, client *cluster.Client, options RecoveryO
 func Recover(ctx context.Context, client *cluster.Client, options RecoveryOptions, scratch Directory, onProgress cluster.ProgressFunc) (*Recovery, error) {
 	var recoveryID uint64
 	recovery, err := waitForPlan(ctx, client, options, func(planned *Recovery) error {
+		if err := planned.checkReleases(); err != nil {
+			return err
+		}
 		if err := planned.survey.stopUnfencedStores(ctx, client); err != nil {
 			return err
 		}
@@ -228,7 +231,7 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		valid := survey.Topology.FindValidReplicas(shardID)
 		highestNumber := max(report.Membership.GetVersion(), report.Membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId(),
 			shard.source.Status.GetMembership().GetVersion())
-		shard.membership = createMembership(survey.Topology, shard.NodeIDs, raiseVersion(highestNumber))
+		shard.membership = createMembership(survey.Topology, shard.NodeIDs, raiseVersion(highestNumber, time.Now(), sources.getVersionSlot()))
 		if shardID != keyspace.MetadataShard {
 			shard.membership.Origin = shard.source.position.NewOrigin()
 			shard.RefusesWrites = !shard.membership.HasWriteQuorum(survey.Topology.GetEffectiveReplicaCount(shardID))
@@ -239,12 +242,6 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		return nil, errReleaseIgnoresFence
 	}
 	return recovery, nil
-}
-
-// raiseVersion returns the version that a recovery gives to a membership or topology. The time covers
-// the versions that only lost nodes know. In microseconds it outruns the gaps of earlier recoveries.
-func raiseVersion(highestKnown uint64) uint64 {
-	return max(highestKnown+planner.RecoveryGap, uint64(time.Now().UnixMicro()))
 }
 
 func (s *ShardRecovery) setSource(source candidate) {
@@ -445,7 +442,7 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 	for _, nodeID := range shard.NodeIDs {
 		conditions[nodeID] = r.newCondition(nodeID, shard)
 	}
-	now := time.Now()
-	raiseCounter := func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now) }
+	now, slot := time.Now(), r.survey.getVersionSlot()
+	raiseCounter := func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now, slot) }
 	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, raiseCounter, conditions}.installMembers(ctx, shard.membership.Members)
 }

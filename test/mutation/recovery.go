@@ -54,13 +54,28 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_CopiesFencedStoresToEmptyNodesIfNoOtherStoreRemains/uninterrupted")},
 	},
 	{
+		name:         "simultaneous_recoveries_share_a_history",
+		replacements: []replacement{{"internal/backup/version.go", " + slot*planner.RecoveryGap", ""}},
+		tests:        []testName{{"internal/backup", "TestRaiseVersion_SeparatesSimultaneousRecoveriesOnDifferentNodes"}},
+	},
+	{
+		name:         "fenced_source_overwrites_running_history",
+		replacements: []replacement{{"internal/backup/history.go", " && !kept.isFenced", ""}},
+		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},
+	},
+	{
+		name:         "running_history_with_writes_erased",
+		replacements: []replacement{{"internal/cluster/planner/action.go", " || shard.hasTwoHistories()", ""}},
+		tests:        []testName{namePlannerTest("TestPlanner_ErasesNoReplicaWithWritesAfterTheFork")},
+	},
+	{
 		name:         "earlier_recovery_wins",
-		replacements: []replacement{{"internal/backup/fence.go", "raiseVersion(topology.Version)", "topology.Version + planner.RecoveryGap"}},
+		replacements: []replacement{{"internal/backup/fence.go", "raiseVersion(topology.Version, time.Now(), r.survey.getVersionSlot())", "topology.Version + planner.RecoveryGap + uint64(0*time.Second)"}},
 		tests:        []testName{nameSimulationTest("TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes")},
 	},
 	{
 		name:         "second_recovery_reuses_versions",
-		replacements: []replacement{{"internal/backup/install.go", " + uint64(max(now.UnixMicro(), 0))", ""}},
+		replacements: []replacement{{"internal/backup/version.go", " + slot*VersionGap + uint64(max(now.UnixMicro(), 0))", ""}},
 		tests:        []testName{nameSimulationTest("TestRecover_ReusesNoVersionOfAnEarlierRecoveryOnTheLostNodes")},
 	},
 	{

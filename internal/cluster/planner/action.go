@@ -65,7 +65,8 @@ func (p *Planner) StartActions() []Action {
 	learnerCounts := p.countLearners()
 	for _, id := range p.unsettled {
 		shard := &p.shards[id]
-		if shard.isBusy {
+		// Any step could erase or replace the only copy of a write, so the shard waits for a repeated recovery.
+		if shard.isBusy || shard.hasTwoHistories() {
 			continue
 		}
 		action, found := p.planShard(id, learnerCounts)

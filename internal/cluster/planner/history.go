@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -75,6 +76,17 @@ func GetHistoryPosition(replica *nodev1.ReplicaStatus) HistoryPosition {
 		return getForkPosition(replica.Membership.Origin)
 	}
 	return HistoryPosition{getHistoryVersion(replica), replica.LastTerm, replica.LastIndex, replica.LastWriteTerm, replica.LastWriteIndex}
+}
+
+// hasTwoHistories reports whether an intact replica on a running node has writes from after the fork of the shard's
+// membership. That node was not fenced, because the recovery did not need it, or was one that the topology does not include.
+func (s *shardState) hasTwoHistories() bool {
+	origin := s.membership.GetOrigin()
+	return slices.ContainsFunc(s.report.Replicas, func(replica Replica) bool {
+		position := GetHistoryPosition(replica.Status)
+		return replica.Status.Damage == "" && IsSuperseded(getHistoryVersion(replica.Status), s.membership.GetVersion()) &&
+			!position.IsForkUnknown(origin) && position.MayHaveWritesBeyond(origin)
+	})
 }
 
 // CheckFencedWrites returns an error if status, which lists its replicas, comes from a fenced

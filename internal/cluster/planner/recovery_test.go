@@ -51,3 +51,20 @@ func TestPlanner_SendsOnlyTheTopologyToANodeThatHasMissedARecovery(t *testing.T)
 		})
 	}
 }
+
+// Node 5 has adopted the topology, but has the only voter of a recovery that the topology does not include.
+func TestPlanner_ErasesNoReplicaWithWritesAfterTheFork(t *testing.T) {
+	const nodeID, shardID = 5, 1
+	// The model's replicas report this log end.
+	const lastIndex = 1 << 30
+	for forkIndex, expectedActionCount := range map[uint64]int{lastIndex - 1: 0, lastIndex: 1} {
+		m := newModel(t, 5, 1, 5)
+		m.nodes[nodeID].replicas[shardID] = &modelReplica{id: RecoveryGap, term: 9, isLeader: true, membership: &nodev1.Membership{
+			Version: RecoveryGap, NextReplicaId: RecoveryGap + 1, Origin: &nodev1.RecoveryOrigin{MembershipVersion: 1, HistoryIndex: forkIndex},
+			Members: []*nodev1.Member{{ReplicaId: RecoveryGap, NodeId: nodeID, StoreId: m.nodes[nodeID].descriptor.StoreId}},
+		}}
+		planner := New(m.plan, modelReplacementDelay)
+		planner.Update(m.plan, m.startPolls(planner), m.now)
+		require.Len(t, planner.StartActions(), expectedActionCount)
+	}
+}

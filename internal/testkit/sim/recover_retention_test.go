@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -144,6 +145,7 @@ func TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery(t *testing.T) {
 		s.crashNodes(simdisk.ProcessCrash, others...)
 		s.monitor.allowRecovery(s.nodes...)
 		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), others...))
+		laterVersion := unnamed.requireStatus().TopologyVersion + 2*planner.RecoveryGap
 		s.crashNodes(simdisk.ProcessCrash, unnamed)
 		s.monitor.allowRecovery()
 		for _, machine := range others {
@@ -151,7 +153,7 @@ func TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery(t *testing.T) {
 		}
 		s.applyOnAny(newPut(key, "new"), others...)
 		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{MinTopologyVersion: uint64(time.Now().UnixMicro())})
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{MinTopologyVersion: laterVersion})
 		}))
 		time.Sleep(5 * time.Second)
 		unnamed.startProcess()
