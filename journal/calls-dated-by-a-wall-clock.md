@@ -6,9 +6,12 @@
 
 **Cause.** Until a node knew cluster time, it used its wall clock for retry deadlines, and gave it to the Go client for the same purpose. I had assumed that the shard refuses a wrong deadline, but it accepts one that is up to an hour ahead.
 
-**Fix.** The node uses the time 0 meanwhile. The shard refuses that deadline and tells its own time, from which the node or the client dates the call by its age, as after a step of cluster time.
+**Fix.** The node uses the time 0 meanwhile, and so does a Go client whose routing is tentative. The shard refuses that deadline and tells its own time, from which the node or the client dates the call by its age, as after a step of cluster time.
 Clusters below format version 3 check no retry deadlines, and keep the wall clock.
 
-**Cost.** Such a call takes one more round trip. If the response to its first attempt is lost, it ends as unknown.
+**A mistake on the way.** I first sent the time 0 in the routing too, and renewed only a call without an unanswered attempt. Another independent check by a model showed two failures: the client of format version 1 cannot renew
+its sessions, and a crash during the first attempt ended a call as unknown. The routing has the wall clock again. An attempt that is dated 0 cannot have applied, so its call is renewed in any case.
+
+**Cost.** Such a call takes one more round trip. Clients of earlier releases still use the wall clock.
 
 **Test.** `TestNodeWithoutClusterTime_DatesNoCallByItsWallClock`. The check's script now ends with a balance of 100 instead of 200.

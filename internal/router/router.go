@@ -90,7 +90,7 @@ type Router struct {
 	// sweepDueAt is 0 unless a sweep is scheduled.
 	sweepDueAt, sweepDelay time.Duration
 	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
-	hasConfirmedTime bool
+	hasConfirmedTime atomic.Bool
 
 	outstandingBytes atomic.Int64
 	fullMessage      string

@@ -21,9 +21,12 @@ func (s *shard) newSession(c *call, clusterStartMs int64, epoch uint64) *onelogv
 
 // appendExpiry completes the encoded request with what makes a shard refuse its late attempts.
 func (s *shard) appendExpiry(c *call) {
-	clusterStartMs := s.router.clusterStartMs.Load()
+	isConfirmed, clusterStartMs := s.router.hasConfirmedTime.Load(), s.router.clusterStartMs.Load()
 	if clusterStartMs == s.refusedStartMs {
 		clusterStartMs = s.renewedStartMs
+	} else if !isConfirmed && c.retryDurationMs != 0 && s.router.table.Load().checksRetryDeadlines {
+		// A wall clock that is ahead would let the call outlast the result of its repeat. The shard refuses this, and tells its time.
+		clusterStartMs = 0
 	}
 	s.appendExpiryFrom(c, clusterStartMs, s.timeEpoch)
 }
@@ -37,6 +40,9 @@ func (s *shard) appendExpiryFrom(c *call, clusterStartMs int64, epoch uint64) {
 	}
 }
 
+// isUndated reports whether the retry deadline counts from the time 0, so that no attempt can have taken effect.
+func (c *call) isUndated() bool { return c.retryDurationMs != 0 && c.clusterStartMs == 0 }
+
 // includeSuspension adds to the call's age the time for which this machine was suspended, which only its wall clock shows.
 func (c *call) includeSuspension(now time.Duration, wallMs int64) {
 	if c.retryDurationMs != 0 {
@@ -48,17 +54,25 @@ func (c *call) includeSuspension(now time.Duration, wallMs int64) {
 // time has stepped. That is safe only if no earlier attempt may have taken effect,
 // because the shard may have dropped its result.
 func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Duration) (isRenewed bool) {
-	if shardTime == nil || c.expiresAt == 0 && c.retryDurationMs == 0 || c.isUnknown || c.renewalCount == request.MaxRenewalCount {
+	if shardTime == nil || c.expiresAt == 0 && c.retryDurationMs == 0 || c.isUnknown && !c.isUndated() || c.renewalCount == request.MaxRenewalCount {
 		return false
 	}
 	c.renewalCount++
 	c.includeSuspension(now, time.Now().UnixMilli())
 	s.timeEpoch = max(s.timeEpoch, shardTime.Epoch)
+	if c.isUnknown {
+		c.detachEncoding()
+	}
 	c.encoded = c.encoded[:c.requestSize]
 	s.refusedStartMs, s.renewedStartMs = s.router.clusterStartMs.Load(), int64(shardTime.TimeMs)-now.Milliseconds()
-	s.appendExpiry(c)
+	s.appendExpiryFrom(c, s.renewedStartMs, s.timeEpoch)
 	s.dispatchCall(c, now)
 	return true
+}
+
+// detachEncoding copies the request without its expiry, because a link may still be writing an earlier attempt.
+func (c *call) detachEncoding() {
+	c.encoded = append(make([]byte, 0, cap(c.encoded)), c.encoded[:c.requestSize]...)
 }
 
 // delayRenewal schedules another attempt with the same expiry, if the responses to withdrawn attempts may still allow renewExpiry.
@@ -84,8 +98,7 @@ func (s *shard) renewEpoch(c *call, response *onelogv1.Response, now time.Durati
 	}
 	c.renewalCount++
 	s.timeEpoch = max(s.timeEpoch, epoch)
-	// A link may still be writing an earlier attempt.
-	c.encoded = append(make([]byte, 0, cap(c.encoded)), c.encoded[:c.requestSize]...)
+	c.detachEncoding()
 	s.appendExpiryFrom(c, c.clusterStartMs, epoch)
 	s.dispatchCall(c, now)
 	return true

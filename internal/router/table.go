@@ -44,9 +44,9 @@ func (r *Router) SetRouting(routing *onelogv1.Routing) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.table.Load()
-	if !routing.Tentative || !r.hasConfirmedTime {
-		r.hasConfirmedTime = !routing.Tentative
+	if !routing.Tentative || !r.hasConfirmedTime.Load() {
 		r.clusterStartMs.Store(int64(routing.ClusterTimeMs) - r.getNow().Milliseconds())
+		r.hasConfirmedTime.Store(!routing.Tentative)
 	}
 	if len(routing.Shards) != len(r.shards) || previous.links != nil && routing.Version <= previous.version {
 		return

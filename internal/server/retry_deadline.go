@@ -16,6 +16,8 @@ type retryDeadline struct {
 	// arrivedAt is the server's uptime from which the deadline counts.
 	arrivedAt             time.Duration
 	remainingRenewalCount uint8
+	// isUndated is set while the deadline counts from the time 0, so that no attempt can have taken effect.
+	isUndated bool
 }
 
 // getCallTime returns the cluster time from which calls are dated, or 0 while it is unknown. A wall clock that is ahead
@@ -38,6 +40,10 @@ func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server,
 // response must have passed router.KeepUnknown if an earlier attempt may have taken effect.
 func (d *retryDeadline) renewDeadline(message *onelogv1.Request, response *onelogv1.Response, s *Server, view *clusterView, shard uint32) bool {
 	shardTime := response.Error.GetShardTime()
+	if shardTime == nil && d.isUndated && response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED {
+		// An attempt without a response has hidden the shard's time.
+		shardTime = &onelogv1.ShardTime{TimeMs: s.getCallTime(view.topology), Epoch: view.timeEpochs[shard].Load()}
+	}
 	if shardTime == nil || d.remainingRenewalCount == 0 {
 		return false
 	}
@@ -61,6 +67,7 @@ func (d *retryDeadline) renewEpoch(message *onelogv1.Request, response *onelogv1
 }
 
 func (d *retryDeadline) setDeadline(message *onelogv1.Request, s *Server, nowMs, epoch uint64) {
+	d.isUndated = nowMs == 0
 	ageMs := uint64((s.getUptime() - d.arrivedAt).Milliseconds())
 	message.RetryDeadlineMs, message.RetryTimeEpoch = nowMs-min(nowMs, ageMs)+uint64(request.GetRetryDurationMs(message.Idempotency)), epoch
 }

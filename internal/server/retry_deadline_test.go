@@ -1,14 +1,17 @@
 package server_test
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -39,19 +42,7 @@ func TestHTTP_CountsTheRetryDeadlineFromTheHeaders(t *testing.T) {
 }
 
 func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
-		node := c.Nodes[1]
-		shardTime := &onelogv1.ShardTime{TimeMs: node.GetClusterTime()}
-		node.ClockError.Store(int64(10 * time.Minute))
-		node.LacksClusterTime.Store(true)
-		var deadlines []uint64
-		c.SetHandler(func(a servertest.Attempt) {
-			response := &onelogv1.Response{Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1}}}
-			if deadlines = append(deadlines, a.Request.RetryDeadlineMs); a.Request.RetryDeadlineMs <= shardTime.TimeMs {
-				response = &onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, ShardTime: shardTime}}
-			}
-			a.Reply(response)
-		})
+	sendHTTP := func(t *testing.T, c *servertest.Cluster) {
 		put, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://node1/v1/kv/key", nil)
 		require.NoError(t, err)
 		put.Header = http.Header{"Idempotency-Key": {"pay"}, "Idempotency-Retention": {"5s"}}
@@ -59,12 +50,45 @@ func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusOK, response.StatusCode)
-		require.LessOrEqual(t, slices.Max(deadlines), shardTime.TimeMs+uint64(minRetryDuration.Milliseconds()))
-
-		routing, err := c.NewStub(1).GetRouting(t.Context(), &onelogv1.GetRoutingRequest{})
+	}
+	sendThroughClient := func(t *testing.T, c *servertest.Cluster) {
+		_, err := c.NewClient(client.Config{}).Put(t.Context(), string(testKey), nil, client.WithIdempotencyKey("pay"), client.WithRetention(5*time.Second))
 		require.NoError(t, err)
-		require.Zero(t, routing.ClusterTimeMs)
-	})
+	}
+	for _, sendWrite := range []func(*testing.T, *servertest.Cluster){sendHTTP, sendThroughClient} {
+		for _, losesFirstAttempt := range []bool{false, true} {
+			runTest(t, func(t *testing.T, c *servertest.Cluster) {
+				startTime := c.Nodes[1].GetClusterTime()
+				setClockError := func(clockError time.Duration) {
+					for _, node := range c.Nodes[1:] {
+						node.ClockError.Store(int64(clockError))
+						node.LacksClusterTime.Store(clockError != 0)
+					}
+				}
+				setClockError(10 * time.Minute)
+				var attemptCount atomic.Int32
+				c.SetHandler(func(a servertest.Attempt) {
+					switch {
+					case !a.IsWrite():
+						a.Apply()
+					case attemptCount.Add(1) == 1 && losesFirstAttempt:
+						setClockError(0)
+						a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
+					case a.Request.RetryDeadlineMs <= startTime:
+						a.Reply(&onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{
+							Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, ShardTime: &onelogv1.ShardTime{TimeMs: startTime},
+						}})
+					default:
+						a.Apply()
+					}
+				})
+				sendWrite(t, c)
+				require.InDelta(t, startTime+uint64(minRetryDuration.Milliseconds()), slices.MaxFunc(c.TakeWrites(), func(a, b servertest.Attempt) int {
+					return cmp.Compare(a.Request.RetryDeadlineMs, b.Request.RetryDeadlineMs)
+				}).Request.RetryDeadlineMs, 5000)
+			})
+		}
+	}
 }
 
 func TestStream_KeepsAResultWhileAClientWithoutRetryDeadlineMayRetry(t *testing.T) {

@@ -36,6 +36,11 @@ func shiftFlushedIndex(statement string) []replacement {
 
 var mutations = append([]mutation{
 	{
+		name:         "tentative_time_dates_call",
+		replacements: []replacement{{"internal/router/session.go", "if !isConfirmed &&", "if !isConfirmed && false &&"}},
+		tests:        []testName{{"internal/server", "TestNodeWithoutClusterTime_DatesNoCallByItsWallClock"}},
+	},
+	{
 		name:         "wall_clock_dates_call",
 		replacements: []replacement{{"internal/server/retry_deadline.go", "&& !s.config.Node.HasClusterTime()", "&& false"}},
 		tests:        []testName{{"internal/server", "TestNodeWithoutClusterTime_DatesNoCallByItsWallClock"}},
@@ -417,7 +422,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "session_renewed_after_unknown_outcome",
-		replacements: []replacement{{"internal/router/session.go", " || c.isUnknown", ""}},
+		replacements: []replacement{{"internal/router/session.go", " || c.isUnknown && !c.isUndated()", ""}},
 		tests:        []testName{{"internal/router", "TestSession_IsRenewedOnlyIfNoAttemptMayHaveTakenEffect"}},
 	},
 	{

@@ -2201,11 +2201,11 @@ type Routing struct {
 	Nodes     []*Routing_Node        `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// shards[i] describes shard i+1.
 	Shards []*Routing_Shard `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Cluster time in Unix milliseconds, the base of Session.expires_at_ms. It is 0
-	// while the node does not know it. A shard then refuses with Error.shard_time.
+	// Cluster time in Unix milliseconds, the base of Session.expires_at_ms.
 	ClusterTimeMs uint64 `protobuf:"varint,5,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// The node is not ready, so its routing may be old, and its cluster time may
-	// be unknown. Prefer another node's answer.
+	// be its own clock alone. Prefer another node's answer, and base no
+	// Request.retry_deadline_ms on this one.
 	Tentative   bool   `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	ClusterName string `protobuf:"bytes,7,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	// Every node serves the framed protocol of docs/formats.md on its client address.
