@@ -117,6 +117,12 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 		return err
 	}
 	state := stored.applied
+	if state == nil {
+		// The shard was never stored, and must not get a state key.
+		shard.rewrite = nil
+		shard.unmergedBytes.Store(0)
+		return nil
+	}
 	shardTime := shardtime.FromState(state)
 	histogram := shard.histogram.cloneAt(shardTime.GetRetention())
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}

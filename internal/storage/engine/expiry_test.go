@@ -4,15 +4,18 @@ import (
 	"maps"
 	"math"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 func TestExpiry_ReclaimsSpaceOnceWhenRecordsExpireAfterRestart(t *testing.T) {
@@ -146,4 +149,30 @@ func TestExpiryHistogram_BoundsBucketCount(t *testing.T) {
 		histogram.addRecord(1, uint64(ttl), 0)
 	}
 	require.Less(t, len(histogram.buckets), maxBucketCount)
+}
+
+func TestRewrite_StoresNothingForAShardThatWasNeverStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine, _ := openTestEngine(t, simdisk.New(1))
+		defer engine.Close()
+		_, err := engine.LoadState(testSpans[0])
+		require.NoError(t, err)
+		engine.SetShortOfSpace(true)
+		engine.handleCompactionError(syscall.ENOSPC)
+		time.Sleep(time.Minute)
+		_, closer, err := engine.db.Get(testSpans[0].StateKey)
+		if err == nil {
+			defer closer.Close()
+		}
+		require.ErrorIs(t, err, pebble.ErrNotFound)
+	})
+}
+
+func TestLoadState_IgnoresTheEmptyStateOfAnEarlierRelease(t *testing.T) {
+	engine, _ := openTestEngine(t, simdisk.New(1))
+	defer engine.Close()
+	require.NoError(t, engine.Flush(t.Context(), []FlushRequest{{Span: testSpans[0], State: &nodev1.AppliedState{}}}))
+	state, err := engine.LoadState(testSpans[0])
+	require.NoError(t, err)
+	require.Nil(t, state)
 }

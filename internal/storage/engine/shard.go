@@ -148,6 +148,10 @@ func (e *Engine) readState(span keyspace.Span) (storedState, error) {
 	if stored.shard != span.Shard {
 		return storedState{}, fmt.Errorf("read state of shard %d: key %x belongs to shard %d", span.Shard, span.StateKey, stored.shard)
 	}
+	// A salvage, or a rewrite by an earlier release, leaves an empty state for a shard that was never stored.
+	if stored.applied.SizeVT() == 0 {
+		stored.applied = nil
+	}
 	return stored, nil
 }
 
