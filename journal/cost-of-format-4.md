@@ -1,7 +1,7 @@
 # What the fixes of format version 4 cost
 
 Commits `1e4daa5` and `997c0c5` ran alternately, three times each, on one idle host: `payments` on 45 nodes with 1,500 shards and 1 million accounts, for 8 s after 15 s of warm-up.
-Every answer was verified, and no request failed. The fixes after `997c0c5` are not timed.
+Every answer was verified, and no request failed.
 
 | | `1e4daa5` | `997c0c5` |
 |---|---|---|
@@ -11,3 +11,15 @@ Every answer was verified, and no request failed. The fixes after `997c0c5` are 
 | Saturation, writes/s | 648,000, 743,000, 859,000 | 689,000, 801,000, 579,000 |
 
 The median saturation is 7% lower, and the median CPU time 5% higher. Both differences are within the spread of the runs.
+
+The same method, on another day, timed the fixes up to `9056e2c`. Every answer was verified, and no request failed. Later fixes are not timed.
+
+| | `1e4daa5` | `9056e2c` |
+|---|---|---|
+| 250,000 writes/s: p50, ms | 4.74, 4.89, 4.89 | 4.99, 4.32, 5.09 |
+| The same: p99, ms | 15.2, 9.7, 10.0 | 10.0, 10.4, 10.4 |
+| The same: CPU per write, µs | 59.0, 53.5, 54.5 | 57.9, 53.7, 58.3 |
+| The same: disk bytes per write | 2,244, 2,251, 2,251 | 2,311, 2,366, 2,290 |
+| Saturation, writes/s | 680,000, 600,000, 741,000 | 666,000, 680,000, 742,000 |
+
+Only the bytes per write differ by more than the spread of the runs. They are 3% higher, presumably from the parity of the frames.

@@ -45,7 +45,10 @@ The first case is a cost of this fix. At effd5f8, `TestOutdatedMembership_DoesNo
 Sending each report with the acknowledgement of the change would close it, but a reporter may then lack the commit and have no absence. That was not built.
 
 The argument does not cover a k that is later than the membership in which R counts. Enough of R's earlier stores must then still run without having met its second process, and R must be cut off from every witness
-that its leader reaches. This was found on paper and has not been reproduced.
+that its leader reaches. That was found on paper. An independent check by a model then showed it without any cut link: R's old directory has three voters, the shard grows to five, and R returns with one of its two old peers and a rebuilt voter.
+R counts two of its three voters and never reads its absence, so a read returned 6 instead of 11. Format version 4 has that too. Using the absence to refuse R, and not only to admit it, is the next fix to try.
+
+The same checks showed both waits on real processes: in 2 of 4 rebuilds of 200 shards on a busy disk, and without a time limit after a rebuild by the earlier release. Format version 4 served in those cases, by the rule that lost writes.
 
 ## Cost
 

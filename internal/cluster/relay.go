@@ -112,18 +112,20 @@ func (c *Connections) pollWithRelay(ctx context.Context, address string, omitRep
 	return result.status, result.err
 }
 
-var errIsolated = errors.New("the node answers only through a relay, and none of its replicas has a leader")
+var errIsolated = errors.New("the node answers only through a relay, and most of its voters have no leader")
 
-// isIsolated reports whether a serving node has voters but receives no entry of any shard. Its relayed
-// answer counts as a failed poll, so that the replacement delay runs. A node without voters may be awaiting its rebuild.
+// isIsolated reports whether most voters of a serving node receive no entries. Its relayed answer counts
+// as a failed poll, so that the replacement delay runs. A node without voters may be awaiting its rebuild.
 func isIsolated(nodeStatus *nodev1.NodeStatus) bool {
-	isVoter := func(replica *nodev1.ReplicaStatus) bool {
-		member := planner.FindMember(replica.Membership, nodeStatus.Node.GetId())
-		return member != nil && !member.Learner
+	var voterCount, leaderlessCount int
+	for _, replica := range nodeStatus.GetReplicas() {
+		if member := planner.FindMember(replica.Membership, nodeStatus.Node.GetId()); member != nil && !member.Learner {
+			if voterCount++; replica.LeaderNodeId == 0 {
+				leaderlessCount++
+			}
+		}
 	}
-	hasLeader := func(replica *nodev1.ReplicaStatus) bool { return replica.LeaderNodeId != 0 }
-	return planner.IsServing(nodeStatus.GetNode(), nodeStatus) &&
-		slices.ContainsFunc(nodeStatus.Replicas, isVoter) && !slices.ContainsFunc(nodeStatus.Replicas, hasLeader)
+	return planner.IsServing(nodeStatus.GetNode(), nodeStatus) && 2*leaderlessCount > voterCount
 }
 
 // relayedConnection sends unary calls through a relay, and opens streams directly.

@@ -66,6 +66,9 @@ func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
 					}
 				}
 				setClockError(10 * time.Minute)
+				routing, err := c.NewStub(1).GetRouting(t.Context(), &onelogv1.GetRoutingRequest{})
+				require.NoError(t, err)
+				require.Greater(t, routing.ClusterTimeMs, startTime, "the client of format version 1 needs the wall clock")
 				var attemptCount atomic.Int32
 				c.SetHandler(func(a servertest.Attempt) {
 					switch {

@@ -79,6 +79,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_ReusesNoVersionOfAnEarlierRecoveryOnTheLostNodes")},
 	},
 	{
+		name:         "recovered_counter_omits_the_time",
+		replacements: []replacement{{"internal/backup/version.go", "uint64(max(now.UnixMicro(), 0))", "0"}},
+		tests:        []testName{{"internal/backup", "TestComputeRecoveredCounter_ExceedsTheVersionsAfterAnEarlierRecovery"}},
+	},
+	{
 		name:         "replica_of_running_lost_store_erased",
 		replacements: []replacement{{"internal/cluster/planner/planner.go", " && !n.hasMissedRecovery", ""}},
 		tests:        []testName{namePlannerTest("TestPlanner_SendsOnlyTheTopologyToANodeThatHasMissedARecovery")},

@@ -899,10 +899,10 @@ type Membership struct {
 	NextReplicaId uint64    `protobuf:"varint,3,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// Each change sets needs_poll. The leader then collects the voters' sightings, and logs the
 	// membership again with the same version and these results. Earlier releases ignore them.
-	NeedsPoll     bool   `protobuf:"varint,5,opt,name=needs_poll,json=needsPoll,proto3" json:"needs_poll,omitempty"`
-	PolledVersion uint64 `protobuf:"varint,6,opt,name=polled_version,json=polledVersion,proto3" json:"polled_version,omitempty"`
+	NeedsPoll     bool   `protobuf:"varint,61,opt,name=needs_poll,json=needsPoll,proto3" json:"needs_poll,omitempty"`
+	PolledVersion uint64 `protobuf:"varint,62,opt,name=polled_version,json=polledVersion,proto3" json:"polled_version,omitempty"`
 	// The members that had not stored polled_version.
-	Absences []*Absence `protobuf:"bytes,7,rep,name=absences,proto3" json:"absences,omitempty"`
+	Absences []*Absence `protobuf:"bytes,63,rep,name=absences,proto3" json:"absences,omitempty"`
 	// Absent unless recover created this membership or a predecessor of it.
 	Origin        *RecoveryOrigin `protobuf:"bytes,60,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3881,9 +3881,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x16.onelog.node.v1.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x03 \x01(\x04R\rnextReplicaId\x12\x1d\n" +
 	"\n" +
-	"needs_poll\x18\x05 \x01(\bR\tneedsPoll\x12%\n" +
-	"\x0epolled_version\x18\x06 \x01(\x04R\rpolledVersion\x123\n" +
-	"\babsences\x18\a \x03(\v2\x17.onelog.node.v1.AbsenceR\babsences\x126\n" +
+	"needs_poll\x18= \x01(\bR\tneedsPoll\x12%\n" +
+	"\x0epolled_version\x18> \x01(\x04R\rpolledVersion\x123\n" +
+	"\babsences\x18? \x03(\v2\x17.onelog.node.v1.AbsenceR\babsences\x126\n" +
 	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\"\x85\x01\n" +
 	"\aAbsence\x12\x1d\n" +
 	"\n" +
