@@ -17,11 +17,11 @@ would lose a data leader that is cut off from the metadata leader, which is the 
 
 ## Cost and limit
 
-Relayed polls are larger in an idle cluster. A node that still follows the leader of one shard is not replaced, and its other replicas lag like any follower behind a cut link.
+Relayed polls are larger in an idle cluster.
 
 ## Tests
 
 `TestNode_ThatReachesOnlyOneFollowerIsReplaced` fails without the fix. `TestIsIsolated_RequiresAVoterAndNoLeader` covers the exemptions.
 
-The first rule required that no replica had a leader. A second check showed that the last peer often leads one of many shards: 7 of them stayed a replica short. The rule is now that most voters have no leader.
+The first rule required that no replica had a leader. A second check showed that the last peer often leads one of many shards: 7 of them stayed a replica short. The rule is now that most replicas have no leader.
 The check's script passes with it. A node that still follows the leaders of half of its shards is not replaced, and `status` lists the others as short of replicas.

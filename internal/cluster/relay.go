@@ -112,20 +112,20 @@ func (c *Connections) pollWithRelay(ctx context.Context, address string, omitRep
 	return result.status, result.err
 }
 
-var errIsolated = errors.New("the node answers only through a relay, and most of its voters have no leader")
+var errIsolated = errors.New("the node answers only through a relay, and most of its replicas have no leader")
 
-// isIsolated reports whether most voters of a serving node receive no entries. Its relayed answer counts
-// as a failed poll, so that the replacement delay runs. A node without voters may be awaiting its rebuild.
+// isIsolated reports whether a serving node has voters but receives no entry of most shards. Its relayed
+// answer counts as a failed poll, so that the replacement delay runs. A node without voters may be awaiting its rebuild.
 func isIsolated(nodeStatus *nodev1.NodeStatus) bool {
-	var voterCount, leaderlessCount int
+	hasVoter, leaderlessCount := false, 0
 	for _, replica := range nodeStatus.GetReplicas() {
-		if member := planner.FindMember(replica.Membership, nodeStatus.Node.GetId()); member != nil && !member.Learner {
-			if voterCount++; replica.LeaderNodeId == 0 {
-				leaderlessCount++
-			}
+		member := planner.FindMember(replica.Membership, nodeStatus.Node.GetId())
+		hasVoter = hasVoter || member != nil && !member.Learner
+		if replica.LeaderNodeId == 0 {
+			leaderlessCount++
 		}
 	}
-	return planner.IsServing(nodeStatus.GetNode(), nodeStatus) && 2*leaderlessCount > voterCount
+	return planner.IsServing(nodeStatus.GetNode(), nodeStatus) && hasVoter && 2*leaderlessCount > len(nodeStatus.Replicas)
 }
 
 // relayedConnection sends unary calls through a relay, and opens streams directly.
