@@ -29,6 +29,8 @@ because its start was bounded by the lower median of its four peers. Its own for
 `accept-clock`, upgraded nodes subtracted leads that no longer existed. The file now names its boot, and any but the next boot needs the wall clock to confirm a lead. A node that has missed a small step still keeps its time,
 because it cannot tell that step from clocks that were ahead all along.
 
+Two later corrections are in [reboots that set cluster time back](stale-clock-leads.md) and [an aborted start](aborted-start-clock-leads.md).
+
 **What cannot be fixed.** A rebooted node none of whose measured peers has kept running has no clock that measured the outage. It believes the wall clocks, as a start of all nodes does.
 A lead is as exact as a sample, so it can be short by the network's least delay, and it is stored half a second after it changes.
 

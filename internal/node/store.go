@@ -161,7 +161,10 @@ func (s *store) openFiles() (err error) {
 	logOptions := s.config.buildLogOptions(s.node.directory)
 	logOptions.Congestion, logOptions.OnFailure = &s.congestion, s.fail
 	logOptions.SyncedPosition = s.config.Marker.GetPosition()
-	logOptions.OnBoot = s.config.Marker.PrepareBoot
+	logOptions.OnBoot = func(boots []logstore.Position) {
+		s.renewClockLeads(boots[len(boots)-1].BootNumber)
+		s.config.Marker.PrepareBoot(boots)
+	}
 	logOptions.OnSync = func(duration time.Duration, payloadBytes int) {
 		s.config.Marker.SetOffset(s.log.GetPosition().Offset)
 		s.node.metrics.observeSync(duration, payloadBytes)

@@ -35,13 +35,17 @@ func (l *clockLead) addSample(leadMs int64, bootID uint64) {
 // getFormerOffset returns this node's former steady clock, given that of the peer's process bootID.
 //
 // A peer that has restarted may have lost its lead, and delay can imitate a negative one.
-// Those count only as far as the wall clock confirms them.
+// Those count only as far as the wall clock confirms them, so the result is never earlier
+// than all of these: a clock that this node has had, peerOffset and wall.
 func (l *clockLead) getFormerOffset(peerOffset int64, bootID uint64, wall int64) int64 {
 	former := peerOffset - l.leadMs
-	earlier, later := min(former, peerOffset), max(former, peerOffset)
-	if l.leadMs > 0 && bootID == l.bootID || !clock.IsAgreement(wall, former) {
-		return earlier
+	if l.leadMs > 0 && bootID == l.bootID {
+		return former
 	}
+	if !clock.IsAgreement(wall, former) {
+		return peerOffset
+	}
+	earlier, later := min(former, peerOffset), max(former, peerOffset)
 	return max(earlier, min(wall, later))
 }
 
@@ -63,11 +67,20 @@ func (t *Transport) EncodeClockLeads() (encoded []byte) {
 	return encoded
 }
 
+// RenewClockLeads returns encoded as the leads of boot bootNumber, or nil unless the preceding boot has stored them.
+func RenewClockLeads(encoded []byte, bootNumber uint64) []byte {
+	storedBootNumber, size := binary.Uvarint(encoded)
+	if size <= 0 || storedBootNumber+1 != bootNumber {
+		return nil
+	}
+	return append(binary.AppendUvarint(nil, bootNumber), encoded[size:]...)
+}
+
 // LoadClockLeads takes a result of EncodeClockLeads. It must precede Start.
 func (t *Transport) LoadClockLeads(encoded []byte) error {
 	decoder := wire.NewDecoder(encoded)
 	// An earlier release may have run since, which steps its clock and keeps no leads.
-	isCurrent := decoder.Len() > 0 && decoder.ReadUvarint()+1 == t.config.Log.GetPosition().BootNumber
+	isCurrent := decoder.Len() > 0 && t.config.Log.GetPosition().BootNumber-decoder.ReadUvarint() <= 1
 	for decoder.Len() > 0 {
 		nodeID, lead := uint32(decoder.ReadUvarint()), clockLead{leadMs: int64(decoder.ReadUint64()), bootID: decoder.ReadUint64()}
 		if err := decoder.Err(); err != nil {

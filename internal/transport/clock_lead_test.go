@@ -18,7 +18,10 @@ func TestClockLead_YieldsNoLaterClockThanTheFormerOne(t *testing.T) {
 		"the peer has restarted with its lead":  {peer: 8000, lead: 8000, peerBootID: 1},
 		"the peer has restarted without it":     {lead: 8000, peerBootID: 1},
 		"the wall clock is late":                {wall: -8000},
-		"the wall clock disagrees":              {peer: 8000, lead: 8000, wall: 3_600_000, peerBootID: 1},
+		"the wall clock disagrees":              {peer: 8000, lead: 8000, wall: 3_600_000},
+		"the wall clock refutes the lead":       {lead: 8000, wall: 8000, peerBootID: 1},
+		"a wall clock far ahead confirms none":  {lead: 8000, wall: 3_600_000, peerBootID: 1},
+		"a wall clock far behind confirms none": {lead: 8000, wall: -3_600_000, peerBootID: 1},
 		"the peer is behind":                    {peer: -8000, lead: -8000},
 		"delay has imitated that":               {lead: -700},
 		"the wall clock cannot confirm the lag": {peer: -8000, lead: -8000, wall: 3_600_000, expected: -8000},
@@ -48,8 +51,11 @@ func TestClockLeads_SurviveEncodingForKnownNodesAndMeasurableDifferences(t *test
 		source.GetPeer(nodeID).clockLead.addSample(leadMs, 7)
 	}
 	encoded := source.EncodeClockLeads()
-	// Only the next boot knows that the leads were current at the end of the previous one.
-	for bootNumber, peerBootID := range map[uint64]uint64{2: 7, 3: 0} {
+	require.Equal(t, append([]byte{2}, encoded[1:]...), RenewClockLeads(encoded, 2))
+	require.Nil(t, RenewClockLeads(encoded, 3))
+	require.Nil(t, RenewClockLeads(nil, 1))
+	// Only the boot that has renewed them or the next one knows that the leads were current at the end of the previous one.
+	for bootNumber, peerBootID := range map[uint64]uint64{0: 0, 1: 7, 2: 7, 3: 0} {
 		target := newTransport(bootNumber)
 		require.NoError(t, target.LoadClockLeads(encoded))
 		leads := map[uint32]clockLead{}

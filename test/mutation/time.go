@@ -37,6 +37,16 @@ var timeMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks")},
 	},
 	{
+		name:         "reboot_subtracts_unconfirmed_lead",
+		replacements: []replacement{{"internal/transport/clock_lead.go", "return peerOffset", "return min(former, peerOffset)"}},
+		tests:        []testName{nameSimulationTest("TestReboots_SetClusterTimeNoEarlierThanTheEarliestClock")},
+	},
+	{
+		name:         "aborted_start_invalidates_clock_leads",
+		replacements: []replacement{{"internal/node/store.go", "s.renewClockLeads(boots[len(boots)-1].BootNumber)", ""}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByAnAbortedStartAfterAReboot")},
+	},
+	{
 		name:         "copyset_takes_later_time",
 		replacements: []replacement{{"internal/node/clock.go", "peer.MarkTimeSource()", ""}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks")},

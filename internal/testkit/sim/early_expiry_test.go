@@ -150,6 +150,51 @@ func TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks(t *testing.T) {
 	})
 }
 
+func TestTTL_IsNotShortenedByAnAbortedStartAfterAReboot(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		setClocks(8*time.Second, s.nodes[:2]...)
+		s.acceptWallClocks()
+		time.Sleep(2 * time.Second)
+		s.requireFullTTL(func() {
+			s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
+			setClocks(8*time.Second, s.nodes...)
+			for range 2 {
+				s.startNodes()
+				// This is less than the interval at which a running node stores its leads.
+				time.Sleep(400 * time.Millisecond)
+				s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
+			}
+			s.startNodes()
+		})
+	})
+}
+
+func TestReboots_SetClusterTimeNoEarlierThanTheEarliestClock(t *testing.T) {
+	for _, wallOffset := range []time.Duration{8 * time.Second, time.Hour, -time.Hour} {
+		t.Run(wallOffset.String(), func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				time.Sleep(4 * time.Second)
+				setClocks(8*time.Second, s.nodes[3:]...)
+				s.acceptWallClocks()
+				setClocks(wallOffset, s.nodes...)
+				time.Sleep(2 * time.Second)
+				for _, indexes := range [][]int{{3, 0}, {4, 1}, {3, 2}, {4, 0}} {
+					s.crashNodes(simdisk.PowerLoss, s.nodes[indexes[0]], s.nodes[indexes[1]])
+					for _, index := range indexes {
+						s.nodes[index].startProcess()
+						s.nodes[index].waitUntilReady()
+						time.Sleep(2 * time.Second)
+					}
+				}
+				require.InDelta(s.t, time.Now().UnixMilli(), s.nodes[0].requireStatus().ClusterTimeMs, 500)
+			})
+		})
+	}
+}
+
 // The nodes of two copysets do not measure each other's clocks.
 func TestTTL_IsNotShortenedWhenACopysetStartsAmongLaterClocks(t *testing.T) {
 	for name, fault := range map[string]struct {
