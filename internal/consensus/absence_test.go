@@ -30,14 +30,26 @@ func (g *testGroup) removeVoter(nodeID uint32, isDelivered func(wire.Message) bo
 	g.tickLeader(1, retryTicks, isDelivered)
 }
 
-// canActivateWithMarker restarts node 5 with its first recordCount log records. It has handshakes only with the nodes 1 and 2.
-func (g *testGroup) canActivateWithMarker(recordCount int) bool {
+// restartWithMarker restarts node 5 with its first recordCount log records, and starts a campaign of node 2.
+func (g *testGroup) restartWithMarker(recordCount int) *Group {
 	r := g.rollBack(5, recordCount)
 	r.AssumeCurrent()
 	g.downNodeIDs = []uint32{3, 4, 6, 7}
 	g.startCampaign(2)
+	return r
+}
+
+// pollActivation delivers the messages between the nodes 2 and 5. Node 5 has handshakes only with the nodes 1 and 2.
+func (g *testGroup) pollActivation() (canActivate bool) {
+	g.runUntilIdle(connectNodes(2, 5))
+	return g.hosts[5].replica.CanActivate(func(nodeID uint32) bool { return nodeID <= 2 })
+}
+
+// canActivateWithMarker reports whether node 5 can activate within retryTicks after restartWithMarker.
+func (g *testGroup) canActivateWithMarker(recordCount int) bool {
+	r := g.restartWithMarker(recordCount)
 	for range retryTicks {
-		if g.runUntilIdle(connectNodes(2, 5)); r.CanActivate(func(nodeID uint32) bool { return nodeID <= 2 }) {
+		if g.pollActivation() {
 			return true
 		}
 		r.Tick()
@@ -109,13 +121,42 @@ func TestAbsence_IsCollectedByTheNextLeaderAfterAPollWithoutReports(t *testing.T
 	require.True(t, g.canActivateWithMarker(len(g.hosts[5].records)))
 }
 
+func TestAbsence_RequiresReportsFromAMajority(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, reporterCount uint32
+		isAbsenceExpected         bool
+	}{{6, 2, false}, {6, 3, true}, {7, 3, false}, {7, 4, true}} {
+		g := newGroupWithDownNodes(t, test.voterCount, 5, test.voterCount)
+		isDelivered := func(m wire.Message) bool { return m.From <= uint64(test.reporterCount) || isNoSightingsResponse(m) }
+		g.removeVoter(test.voterCount, isDelivered)
+		g.tickLeader(1, stableTicks, isDelivered)
+		membership := g.hosts[1].replica.membership
+		require.EqualValues(t, 2, membership.Version, "%+v", test)
+		require.Equal(t, test.isAbsenceExpected, findAbsence(membership, 5) != nil, "%+v", test)
+		if test.voterCount == 6 { // The handshakes of node 5 are a majority only of five voters.
+			require.Equal(t, test.isAbsenceExpected, g.canActivateWithMarker(len(g.hosts[5].records)), "%+v", test)
+		}
+	}
+}
+
+func TestAbsence_IsNotRecordedIfAllVotersHaveStoredTheChange(t *testing.T) {
+	g := newGroupWithDownNodes(t, 6)
+	g.removeVoter(6, deliverAll)
+	status := g.hosts[1].replica.GetStatus()
+	require.EqualValues(t, 2, status.Membership.Version)
+	require.EqualValues(t, 2, status.Membership.PolledVersion)
+	require.False(t, status.Membership.NeedsPoll)
+	require.Empty(t, status.Membership.Absences)
+	require.False(t, status.IsChangingMembership)
+}
+
 func TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5, 6)
 	g.removeVoter(6, isNoSightingsResponse)
-	require.False(t, g.canActivateWithMarker(len(g.hosts[5].records)))
-	r := g.hosts[5].replica
-	require.False(t, r.TrustDisk())
-	for range stableTicks {
+	r := g.restartWithMarker(len(g.hosts[5].records))
+	for tickCount := range stableTicks {
+		require.False(t, g.pollActivation(), "CanActivate after %d ticks", tickCount)
+		require.False(t, r.TrustDisk(), "TrustDisk after %d ticks", tickCount)
 		r.Tick()
 	}
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4 6] have not answered")

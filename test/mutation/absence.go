@@ -37,6 +37,21 @@ var absenceMutations = []mutation{
 		tests:        []testName{{"internal/consensus", "TestAbsence_TakesNoReportOfAVoterThatHasNotStoredTheChange"}},
 	},
 	{
+		name:         "absence_with_too_few_reporters",
+		replacements: []replacement{{absenceFile, "!hasMajority(g.members, g.leader.poll.hasReport)", "len(g.leader.poll.reports) < len(g.members)/2"}},
+		tests:        []testName{{"internal/consensus", "TestAbsence_RequiresReportsFromAMajority"}},
+	},
+	{
+		name:         "absence_despite_stored_change",
+		replacements: []replacement{{absenceFile, " && !g.hasStoredChange(other)", ""}},
+		tests:        []testName{{"internal/consensus", "TestAbsence_IsNotRecordedIfAllVotersHaveStoredTheChange"}},
+	},
+	{
+		name:         "trust_disk_before_handshake_timeout",
+		replacements: []replacement{{"internal/consensus/activation.go", "a.handshakeTicks < stableTicks", "a.handshakeTicks < stableTicks-1"}},
+		tests:        []testName{{"internal/consensus", "TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds"}},
+	},
+	{
 		name:         "marker_outlives_comparison",
 		replacements: []replacement{{"internal/consensus/comparison.go", "= nil, true, false, nil", "= nil, true, a.isCurrent, nil"}},
 		tests:        []testName{{"internal/consensus", "TestMarker_WithoutHandshakesIsReplacedByAComparison"}},
