@@ -11,6 +11,7 @@ Clusters below format version 3 check no retry deadlines, and keep the wall cloc
 
 **A mistake on the way.** I first sent the time 0 in the routing too, and renewed only a call without an unanswered attempt. Another independent check by a model showed two failures: the client of format version 1 cannot renew
 its sessions, and a crash during the first attempt ended a call as unknown. The routing has the wall clock again. An attempt that is dated 0 cannot have applied, so its call is renewed in any case.
+A third check showed that a relay hides the shard's time after it has lost an attempt, so the Go client then repeats the undated attempt.
 
 **Cost.** Such a call takes one more round trip. Clients of earlier releases still use the wall clock.
 

@@ -70,6 +70,16 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 	return true
 }
 
+// repeatUndated asks for the shard's time again, which a relay omits after it has lost an attempt.
+func (s *shard) repeatUndated(c *call, response *onelogv1.Response, now time.Duration) (isRepeated bool) {
+	if !c.isUndated() || response.GetError().GetCode() != onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || c.renewalCount == request.MaxRenewalCount {
+		return false
+	}
+	c.renewalCount++
+	s.dispatchCall(c, now)
+	return true
+}
+
 // detachEncoding copies the request without its expiry, because a link may still be writing an earlier attempt.
 func (c *call) detachEncoding() {
 	c.encoded = append(make([]byte, 0, cap(c.encoded)), c.encoded[:c.requestSize]...)

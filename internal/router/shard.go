@@ -267,7 +267,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
 		}
-		return s.renewExpiry(c, response.GetError().GetShardTime(), now) || s.renewEpoch(c, response, now) || c.delayRenewal(response, now)
+		return s.renewExpiry(c, response.GetError().GetShardTime(), now) || s.renewEpoch(c, response, now) || s.repeatUndated(c, response, now) || c.delayRenewal(response, now)
 	}
 	if response.Outcome != request.NotApplied && !c.isRead {
 		c.isUnknown, c.withdrawnCount = true, 0

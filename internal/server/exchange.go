@@ -63,9 +63,9 @@ func (e *exchange) Reply(response *onelogv1.Response) {
 		e.finishExchange(response)
 		return
 	}
-	isUnknown := e.isUnknown || response.Outcome == request.Unknown && !request.IsRead(e.message)
+	isUnknown := e.isUnknown || response.Outcome == request.Unknown && !request.IsRead(e.message) && !e.isUndated
 	switch requiredSize := response.Error.RequiredResultSize; {
-	case (!e.isUnknown || e.isUndated) && e.renewDeadline(e.message, response, e.batch.queue.server, e.batch.view, e.shard):
+	case !e.isUnknown && e.renewDeadline(e.message, response, e.batch.queue.server, e.batch.view, e.shard):
 		e.startAttempt()
 	case e.renewEpoch(e.message, response, e.batch.queue.server, e.batch.view, e.shard):
 		e.isUnknown = isUnknown

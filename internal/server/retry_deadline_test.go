@@ -56,7 +56,8 @@ func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
 		require.NoError(t, err)
 	}
 	for _, sendWrite := range []func(*testing.T, *servertest.Cluster){sendHTTP, sendThroughClient} {
-		for _, losesFirstAttempt := range []bool{false, true} {
+		// A relay that has lost an attempt answers with an expired session, but without the shard's time.
+		for _, firstFailure := range []onelogv1.ErrorCode{0, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED} {
 			runTest(t, func(t *testing.T, c *servertest.Cluster) {
 				startTime := c.Nodes[1].GetClusterTime()
 				setClockError := func(clockError time.Duration) {
@@ -74,9 +75,9 @@ func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
 					switch {
 					case !a.IsWrite():
 						a.Apply()
-					case attemptCount.Add(1) == 1 && losesFirstAttempt:
+					case attemptCount.Add(1) == 1 && firstFailure != 0:
 						setClockError(0)
-						a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
+						a.Fail(request.Unknown, firstFailure, 0)
 					case a.Request.RetryDeadlineMs <= startTime:
 						a.Reply(&onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{
 							Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, ShardTime: &onelogv1.ShardTime{TimeMs: startTime},
