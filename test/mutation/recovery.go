@@ -94,6 +94,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery")},
 	},
 	{
+		name:         "recovery_omits_unreachable_node",
+		replacements: []replacement{{"internal/backup/recover.go", "return errors.Join(failures...)", "return nil"}},
+		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_FencesOrWaitsForEveryStoreThatIsNotRunning"}},
+	},
+	{
 		name:         "replaced_voters_keep_a_majority",
 		replacements: []replacement{{"internal/backup/history.go", "[:len(nodeIDs)/2+1]", ""}},
 		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},
