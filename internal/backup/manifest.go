@@ -69,7 +69,12 @@ func (m *Manifest) computeDigest() ([]byte, error) {
 // takes fewer writes than that, so a later use of the backup starts above the
 // versions that were assigned after an earlier use.
 func (m *Manifest) computeVersionGap() uint64 {
-	return VersionGap + uint64(max(time.Since(m.StartTime).Microseconds(), 0))
+	ageMicros := time.Since(m.StartTime).Microseconds()
+	if ageMicros < 0 {
+		// The clock that has dated the backup is ahead of this one. The remainder still advances with time.
+		return VersionGap + uint64(ageMicros)%VersionGap
+	}
+	return VersionGap + uint64(ageMicros)
 }
 
 // ShardFile describes the snapshot of one shard.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,19 @@ func TestRaiseVersion_SeparatesSimultaneousRecoveriesOnDifferentNodes(t *testing
 	}
 	require.True(t, planner.IsSuperseded(raiseVersion(1, now, second), raiseVersion(1, now.Add(time.Second), first)))
 	require.GreaterOrEqual(t, computeRecoveredCounter(1, now, second), computeRecoveredCounter(1, now, first)+VersionGap)
+}
+
+// The age is negative if the clock that has dated the backup is ahead of the one that restores it.
+func TestComputeVersionGap_SeparatesTwoRestoresOfABackupOfAnyAge(t *testing.T) {
+	const interval, year = time.Minute, 365 * 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		for _, age := range []time.Duration{year, 0, -interval / 2, -time.Hour, -year} {
+			manifest := &Manifest{StartTime: time.Now().Add(-age)}
+			first := manifest.computeVersionGap()
+			time.Sleep(interval)
+			second := manifest.computeVersionGap()
+			require.GreaterOrEqual(t, min(first, second), uint64(VersionGap), "age %s", age)
+			require.GreaterOrEqual(t, max(first, second)-min(first, second), uint64(interval.Microseconds()), "age %s", age)
+		}
+	})
 }
