@@ -99,6 +99,16 @@ var recoveryMutations = []mutation{
 		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_FencesOrWaitsForEveryStoreThatIsNotRunning"}},
 	},
 	{
+		name:         "restores_of_future_backup_share_versions",
+		replacements: []replacement{{"internal/backup/manifest.go", " + uint64(ageMicros)%VersionGap", ""}},
+		tests:        []testName{{"internal/backup", "TestComputeVersionGap_SeparatesTwoRestoresOfABackupOfAnyAge"}},
+	},
+	{
+		name:         "damaged_manifest_opens_without_its_copy",
+		replacements: []replacement{{"internal/storage/engine/manifest.go", " && validSize == len(data)", ""}},
+		tests:        []testName{{"internal/storage/engine", "TestOpen_ReplacesAnUnreadableCopyOnlyOfAnIntactManifest"}},
+	},
+	{
 		name:         "replaced_voters_keep_a_majority",
 		replacements: []replacement{{"internal/backup/history.go", "[:len(nodeIDs)/2+1]", ""}},
 		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},

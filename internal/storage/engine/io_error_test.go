@@ -171,3 +171,34 @@ func TestMaintenance_BacksOffAndReportsProblemWhileReadsFail(t *testing.T) {
 		require.Empty(t, log.corruptions)
 	})
 }
+
+func TestOpen_ReplacesAnUnreadableCopyOnlyOfAnIntactManifest(t *testing.T) {
+	for _, isLastRecordDamaged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			device, models := createOperandDisk(t)
+			path, err := findManifest(device.Mount(), makeOptions(device, &callbackLog{}).Directory)
+			require.NoError(t, err)
+			data, err := disk.ReadBytes(device.Mount(), path)
+			require.NoError(t, err)
+			device.SetHook(func(operation simdisk.Operation) error {
+				if operation.Kind == simdisk.KindRead && strings.HasSuffix(operation.Path, path+disk.CopySuffix) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			if isLastRecordDamaged {
+				require.NoError(t, device.FlipBit(path, int64(len(data))*8-1))
+				_, err := openExisting(device, &callbackLog{})
+				require.ErrorIs(t, err, syscall.EIO)
+				require.NotErrorIs(t, err, disk.ErrCorrupt)
+				device.SetHook(nil)
+			}
+			engine, err := openExisting(device, &callbackLog{})
+			require.NoError(t, err)
+			defer engine.Close()
+			actual, err := readModel(engine, testSpans[0])
+			require.NoError(t, err)
+			require.True(t, models[len(models)-1].isEqual(actual))
+		})
+	}
+}

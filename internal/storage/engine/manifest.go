@@ -53,6 +53,11 @@ func (e *Engine) recoverManifest() error {
 	}
 	data, validSize, err := readManifest(fs, path)
 	copied, copiedSize, copyError := readManifest(fs, path+disk.CopySuffix)
+	if isIOError(copyError) && err == nil && validSize == len(data) {
+		// An intact MANIFEST needs no copy. After an invalid last record, only the copy shows whether that record counts.
+		e.options.Logger.Warn("replacing the unreadable copy of the MANIFEST", "error", copyError)
+		copyError = nil
+	}
 	for _, readError := range []error{err, copyError} {
 		if readError != nil && !errors.Is(markCorruption(readError), disk.ErrCorrupt) {
 			return readError
