@@ -38,7 +38,7 @@ durably before its report. So the report has that process's boot or a later one 
 
 ## What remains
 
-Without an absence that reaches back, R needs handshakes with its own voters or a whole comparison. Beside a bare majority it may then wait, `status` names it, and `trust-disks` ends the wait. That happens if the other voters fail
+Without an absence that reaches back, R needs a majority of each membership since its own, or a whole comparison. Beside a bare majority it may then wait, `status` names it, and `trust-disks` ends the wait. That happens if the other voters fail
 within about three syncs after a change, or if the leader or most voters ran an earlier release during one.
 
 The first case is a cost of this fix. At effd5f8, `TestOutdatedMembership_DoesNotKeepAVoterOutOfAnElection/marker` wipes two disks in that interval with 2 of 100 values of `REPLAY_SEED`, 19 and 56, and fails.
@@ -46,7 +46,7 @@ Sending each report with the acknowledgement of the change would close it, but a
 
 The argument does not cover a k that is later than the membership in which R counts. Enough of R's earlier stores must then still run without having met its second process, and R must be cut off from every witness
 that its leader reaches. That was found on paper. An independent check by a model then showed it without any cut link: R's old directory has three voters, the shard grows to five, and R returns with one of its two old peers and a rebuilt voter.
-R counts two of its three voters and never reads its absence, so a read returned 6 instead of 11. Format version 4 has that too. Using the absence to refuse R, and not only to admit it, is the next fix to try.
+R counts two of its three voters and never reads its absence, so a read returned 6 instead of 11. Format version 4 has that too. [A later fix](outdated-marker.md) closes it, and shows why the waits remain.
 
 The same checks showed both waits on real processes: in 2 of 4 rebuilds of 200 shards on a busy disk, and without a time limit after a rebuild by the earlier release. Format version 4 served in those cases, by the rule that lost writes.
 

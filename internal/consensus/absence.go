@@ -145,14 +145,18 @@ func findAbsence(membership *nodev1.Membership, replicaID uint64) *nodev1.Absenc
 // acceptAbsence lets a replica count its handshakes in a later membership, if that shows that no other process of it has ended
 // a comparison with earlier voters. A poll follows the commit, so the entry with its result need not be committed.
 func (g *Group) acceptAbsence(later *nodev1.Membership) {
-	isUnknownBoot := func(seen *nodev1.Sighting) bool {
-		return !g.host.ContainsPosition(logstore.Position{BootNumber: seen.BootNumber, BootID: seen.BootId})
-	}
 	a, absence := &g.activation, findAbsence(later, g.id)
 	if absence == nil || !a.isCurrent || later.Version <= max(g.membership.Version, a.laterMembership.GetVersion()) {
 		return
 	}
-	if later.PolledVersion == later.Version && absence.FirstVersion <= g.membership.Version && !slices.ContainsFunc(absence.Sightings, isUnknownBoot) {
+	if later.PolledVersion == later.Version && absence.FirstVersion <= g.membership.Version && !g.hasUnknownBoot(absence) {
 		a.laterMembership = later
 	}
+}
+
+// hasUnknownBoot reports whether an absence of this replica, which may be nil, names a boot that its log lacks.
+func (g *Group) hasUnknownBoot(absence *nodev1.Absence) bool {
+	return slices.ContainsFunc(absence.GetSightings(), func(seen *nodev1.Sighting) bool {
+		return !g.host.ContainsPosition(logstore.Position{BootNumber: seen.BootNumber, BootID: seen.BootId})
+	})
 }

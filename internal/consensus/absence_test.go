@@ -39,9 +39,11 @@ func (g *testGroup) restartWithMarker(recordCount int) *Group {
 	return r
 }
 
-// pollActivation delivers the messages between the nodes 2 and 5. Node 5 has handshakes only with the nodes 1 and 2.
+// pollActivation delivers the messages between the nodes 2 and 5. Node 5 has handshakes and answers only from the nodes 1 and 2.
 func (g *testGroup) pollActivation() (canActivate bool) {
-	g.runUntilIdle(connectNodes(2, 5))
+	g.runUntilIdle(func(m wire.Message) bool {
+		return connectNodes(2, 5)(m) || connectNodes(1, 5)(m) && isComparisonMessage(m)
+	})
 	return g.hosts[5].replica.CanActivate(func(nodeID uint32) bool { return nodeID <= 2 })
 }
 

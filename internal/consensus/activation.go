@@ -23,7 +23,7 @@ type activation struct {
 	// replica has ever acknowledged or voted for.
 	isCurrent bool
 	// After a comparison, a log that has reached floor lacks nothing. The replica
-	// votes for no shorter one, its own included.
+	// votes for no shorter one, its own included. A confirmed marker ends a comparison without a floor.
 	hasCompared bool
 	floor       logEnd
 	floorNodeID uint32
@@ -92,14 +92,19 @@ func (g *Group) TrustDisk() (wasWaiting bool) {
 	if a.unverifiedNodeIDs = nil; a.comparison != nil {
 		g.finishComparison()
 	} else {
-		a.hasCompared = true
-		g.AssumeCurrent()
+		g.acceptDisk()
 	}
 	return true
 }
 
-// CanActivate starts or advances the comparison of an inactive replica that needs
-// one. isVerified reports whether a node has found no evidence of an old disk.
+// acceptDisk ends the wait for evidence without a floor.
+func (g *Group) acceptDisk() {
+	g.activation.hasCompared, g.activation.unverifiedNodeIDs = true, nil
+	g.AssumeCurrent()
+}
+
+// CanActivate starts or advances the comparison of an inactive replica.
+// isVerified reports whether a node has found no evidence of an old disk.
 func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 	a := &g.activation
 	a.unverifiedNodeIDs = nil
@@ -108,23 +113,26 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 		return false
 	case a.hasCompared:
 		return true
-	case a.isCurrent || g.hasVoterWithoutComparison():
+	case a.isCurrent && g.host.GetFormatVersion() < 2, g.hasVoterWithoutComparison():
+		// Some voters may run a release that answers no comparison.
 		hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership, isVerified)
 		if !hasHandshakes && a.laterMembership != nil {
 			hasHandshakes, _ = g.countHandshakes(a.laterMembership, isVerified)
 		}
 		if hasHandshakes {
-			g.AssumeCurrent()
+			g.acceptDisk()
 			return true
 		}
-		// The local membership may be outdated. The answers to a comparison have the later one, and enough of them replace the marker.
+		// The local membership may be outdated. The answers to a comparison have the later one.
 		if a.unverifiedNodeIDs = unverifiedNodeIDs; a.handshakeTicks == 0 {
 			return false
 		}
-		if a.comparison == nil {
-			g.startComparison(0)
+	case a.isCurrent:
+		if hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership, g.hasAnswerFromNode); !hasHandshakes {
+			a.unverifiedNodeIDs = unverifiedNodeIDs
 		}
-	case a.comparison == nil:
+	}
+	if a.comparison == nil {
 		g.startComparison(0)
 	}
 	g.advanceComparison()
@@ -192,6 +200,38 @@ func (g *Group) tickActivation() {
 	case a.hasCompared && g.active:
 		g.tickFloor()
 	}
+}
+
+// canConfirmMarker reports whether one of the answers is from a witness of any comparison that another process of
+// this replica has ended. That may have counted any membership since the local one, so each needs
+// the answers of a majority, unless an absence covers it. See journal/outdated-marker.md.
+func (g *Group) canConfirmMarker() bool {
+	a := &g.activation
+	// A repair can give an old log a later membership.
+	if !a.isCurrent || g.hasUnknownBoot(findAbsence(g.membership, g.id)) {
+		return false
+	}
+	lacksMajority := func(membership *nodev1.Membership) bool {
+		isMajority, _ := g.countHandshakes(membership, g.hasAnswerFromNode)
+		return !isMajority
+	}
+	// The answers do not have the memberships between first and the newest applied one.
+	coversVersionsSince := func(first *nodev1.Membership) bool {
+		return first != nil && a.comparison.memberships[0].Version <= first.Version+1 && !lacksMajority(first)
+	}
+	return (coversVersionsSince(g.membership) || coversVersionsSince(a.laterMembership)) && !slices.ContainsFunc(a.comparison.memberships, lacksMajority)
+}
+
+// hasAnswerFromNode implies a handshake with the node.
+func (g *Group) hasAnswerFromNode(nodeID uint32) bool {
+	if c := g.activation.comparison; c != nil {
+		for _, received := range c.answers {
+			if received.nodeID == nodeID {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // countHandshakes reports whether this replica and the verified voters are a majority of a membership. Only

@@ -115,6 +115,10 @@ func (g *Group) countAnswers(membership *nodev1.Membership) (silent []*nodev1.Me
 
 // advanceComparison sends the requests that are due, and ends a comparison that has its answers.
 func (g *Group) advanceComparison() {
+	if g.canConfirmMarker() {
+		g.acceptDisk()
+		return
+	}
 	c := g.activation.comparison
 	hasEnough, hasAll := true, true
 	for _, membership := range c.memberships {

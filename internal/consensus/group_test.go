@@ -51,6 +51,8 @@ type testHost struct {
 	streamLinks []*streamLink
 
 	isThrottled, isFull bool
+	// formatVersion is the current one if 0.
+	formatVersion uint32
 	// logRoom is unlimited if 0.
 	logRoom int64
 	// records[:durableCount] survive a power loss.
@@ -94,7 +96,7 @@ func (l testLink) GetFlags() transport.Flags { return transport.FlagCompares }
 func (l testLink) IsCongested() bool         { return l.group.isCongested }
 func (l testLink) IsSuspect() bool           { return false }
 
-func (h *testHost) GetFormatVersion() uint32          { return format.CurrentVersion }
+func (h *testHost) GetFormatVersion() uint32          { return cmp.Or(h.formatVersion, format.CurrentVersion) }
 func (h *testHost) GetRandom() uint64                 { return h.group.random.Uint64() }
 func (h *testHost) IsLightlyLoaded() bool             { return false }
 func (h *testHost) IsUnfit() bool                     { return false }

@@ -229,9 +229,16 @@ func (w *simWorker) receiveSnapshot(model *shardModel, snapshot *nodev1.AppliedS
 
 // The methods below implement Host.
 
+// GetFormatVersion returns 1 beside a library node, because only that version has nodes that answer no comparison.
+func (r *simReplica) GetFormatVersion() uint32 {
+	if r.node.simulator.hasLibraryNodes {
+		return 1
+	}
+	return format.CurrentVersion
+}
+
 func (r *simReplica) GetLink(nodeID uint32) Link        { return r.worker.links[nodeID] }
 func (r *simReplica) GetRandom() uint64                 { return r.node.simulator.random.Uint64() }
-func (r *simReplica) GetFormatVersion() uint32          { return format.CurrentVersion }
 func (r *simReplica) IsLightlyLoaded() bool             { return r.node.simulator.now/time.Second%4 == 3 }
 func (r *simReplica) IsUnfit() bool                     { return r.node.simulator.now < r.node.unfitUntil }
 func (r *simReplica) GetLogRoom() int64                 { return math.MaxInt64 }

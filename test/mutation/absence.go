@@ -9,11 +9,11 @@ var absenceMutations = []mutation{
 	{
 		name:         "handshake_of_another_store",
 		replacements: []replacement{{"internal/consensus/activation.go", "g.host.GetLink(voter.NodeId).GetLiveStoreID() == voter.StoreId && ", ""}},
-		tests:        []testName{{"internal/testkit/sim", "TestMissedRebuild_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+		tests:        []testName{{"internal/consensus", "TestMarker_CountsNoHandshakeOfAnotherStoreInFormatVersion1"}},
 	},
 	{
 		name:         "absence_despite_unknown_boot",
-		replacements: []replacement{{absenceFile, " && !slices.ContainsFunc(absence.Sightings, isUnknownBoot)", " && isUnknownBoot != nil"}},
+		replacements: []replacement{{absenceFile, " && !g.hasUnknownBoot(absence)", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestMissedRemoval_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
 	},
 	{
@@ -50,6 +50,26 @@ var absenceMutations = []mutation{
 		name:         "trust_disk_before_handshake_timeout",
 		replacements: []replacement{{"internal/consensus/activation.go", "a.handshakeTicks < stableTicks", "a.handshakeTicks < stableTicks-1"}},
 		tests:        []testName{{"internal/consensus", "TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds"}},
+	},
+	{
+		name:         "marker_across_unknown_memberships",
+		replacements: []replacement{{"internal/consensus/activation.go", " && a.comparison.memberships[0].Version <= first.Version+1", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedPromotions_GiveNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	},
+	{
+		name:         "marker_without_earlier_majority",
+		replacements: []replacement{{"internal/consensus/activation.go", " && !lacksMajority(first)", ""}},
+		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
+	},
+	{
+		name:         "marker_without_later_majority",
+		replacements: []replacement{{"internal/consensus/activation.go", " && !slices.ContainsFunc(a.comparison.memberships, lacksMajority)", ""}},
+		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
+	},
+	{
+		name:         "marker_despite_own_absence",
+		replacements: []replacement{{"internal/consensus/activation.go", " || g.hasUnknownBoot(findAbsence(g.membership, g.id))", ""}},
+		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
 	},
 	{
 		name:         "marker_outlives_comparison",

@@ -167,3 +167,41 @@ func TestMissedRebuild_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) 
 		require.Equal(s.t, "1", s.readValue(key))
 	})
 }
+
+// The old directory has three voters, and the node runs on another machine once there are five. It returns
+// beside a voter of the three that has not seen it there, and a rebuilt one.
+func TestMissedPromotions_GiveNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
+	options := newOptions()
+	options.shardCount = 1
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		s.setReplicaCount(3)
+		var added []*simNode
+		s.waitUntil(recoveryTimeout, "two erased replicas", func() error {
+			added = slices.DeleteFunc(slices.Clone(s.nodes), func(machine *simNode) bool { return findReplica(machine.requireStatus(), testedShard) != nil })
+			if len(added) != 2 {
+				return fmt.Errorf("%d nodes have no replica", len(added))
+			}
+			return nil
+		})
+		voters := s.getOtherNodes(added...)
+		key, witness, moved, unaware, rebuilt := s.getKey(testedShard, "key"), voters[0], voters[1], voters[2], added[0]
+		moved.crashProcess(simdisk.ProcessCrash)
+		s.setReplicaCount(5)
+		s.waitForVoters(witness, 5)
+		time.Sleep(2 * time.Second)
+		returnToFirstMachine := s.runOnSecondMachine(moved, unaware)
+		s.rebuildNode(rebuilt)
+		s.crashNodes(simdisk.ProcessCrash, unaware, rebuilt)
+		moved.startProcess()
+		s.applyRequest(newIncrement(key))
+		s.crashNodes(simdisk.ProcessCrash, moved, witness, added[1])
+
+		returnToFirstMachine()
+		startProcesses(moved, unaware, rebuilt)
+		time.Sleep(5 * time.Second)
+		s.requireRefusal(key, unaware, rebuilt)
+		s.startNodes()
+		require.Equal(s.t, "1", s.readValue(key))
+	})
+}
