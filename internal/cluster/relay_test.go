@@ -38,6 +38,7 @@ func TestIsIsolated_RequiresAVoterAndNoLeader(t *testing.T) {
 	require.True(t, isIsolated(newStatus(active, newReplica(false, 0), newReplica(true, 0))))
 	require.False(t, isIsolated(newStatus(active, newReplica(false, 0), newReplica(true, 2))))
 	require.True(t, isIsolated(newStatus(active, newReplica(false, 0), newReplica(false, 0), newReplica(false, 2))))
+	require.True(t, isIsolated(newStatus(active, newReplica(true, 0), newReplica(true, 0), newReplica(false, 2))))
 	require.False(t, isIsolated(newStatus(active, newReplica(true, 0))))
 	require.False(t, isIsolated(newStatus(active)))
 	require.False(t, isIsolated(newStatus(nodev1.NodeStatus_STATE_DAMAGED, newReplica(false, 0))))

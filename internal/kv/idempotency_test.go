@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -150,6 +151,30 @@ func TestRepeat_DatedByALaterClockIsNotAppliedAgain(t *testing.T) {
 			if response := shard.applyAttempt(delayMs, repeat); response.Outcome != request.Unknown {
 				require.EqualValues(t, 1, response.Results[0].Counter, "retention %d ms, delay %d ms", retentionMs, delayMs)
 			}
+		}
+	}
+}
+
+func TestRepeat_DatedByALaterClockIsNotAppliedAgainAfterAnImport(t *testing.T) {
+	for _, retentionMs := range []uint64{shortRetentionMs, 200_000, hourMs, 24 * hourMs} {
+		source := newTimedShard(t)
+		payment := source.startCall("payment", 1, retentionMs)
+		source.applyAttempt(0, payment)
+		source.flushAll()
+		stored, err := keyspace.DecodeRecord(source.engine[string(newTask(payment).appendKey(nil, 1))])
+		require.NoError(t, err)
+		put, expiresAtMs := buildPut(string(payment.Operations[0].Key), stored.Value, 0), source.state.time.ToDeadline(stored.ExpiresAt)
+		put.Operations[0].ExpiresAtMs, put.Operations[0].Imported = expiresAtMs, &onelogv1.Imported{Version: 1, IdempotencyKey: payment.Idempotency.Key}
+
+		for _, repeatedRetentionMs := range []uint64{retentionMs, 0} {
+			target := newTimedShard(t)
+			target.applyAttempt(0, put)
+			target.now += retentionMs - 1
+			repeat := target.startCall("payment", 1, repeatedRetentionMs)
+			repeat.RetryDeadlineMs += 2 * clock.MaxDeviationMs
+			require.Equal(t, request.Applied, target.applyAttempt(expiresAtMs-1-target.now, repeat).Outcome)
+			requireError(t, target.applyAttempt(1, repeat), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+			require.EqualValues(t, 5, target.applyAttempt(0, target.startCall("payment", 5, retentionMs)).Results[0].Counter, "the key is free, and no repeat has executed")
 		}
 	}
 }

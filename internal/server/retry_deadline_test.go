@@ -72,18 +72,11 @@ func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
 				require.Greater(t, routing.ClusterTimeMs, startTime, "the client of format version 1 needs the wall clock")
 				var attemptCount atomic.Int32
 				c.SetHandler(func(a servertest.Attempt) {
-					switch {
-					case !a.IsWrite():
-						a.Apply()
-					case attemptCount.Add(1) == 1 && firstFailure != 0:
+					if a.IsWrite() && attemptCount.Add(1) == 1 && firstFailure != 0 {
 						setClockError(0)
 						a.Fail(request.Unknown, firstFailure, 0)
-					case a.Request.RetryDeadlineMs <= startTime:
-						a.Reply(&onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{
-							Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, ShardTime: &onelogv1.ShardTime{TimeMs: startTime},
-						}})
-					default:
-						a.Apply()
+					} else {
+						applyWithinDeadline(a, startTime)
 					}
 				})
 				sendWrite(t, c)
@@ -93,6 +86,29 @@ func TestNodeWithoutClusterTime_DatesNoCallByItsWallClock(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestStream_RenewsAnUndatedCallAfterALostAttemptWithoutClusterTime(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+		startTime := c.Nodes[1].GetClusterTime()
+		c.Nodes[1].LacksClusterTime.Store(true)
+		c.SetHandler(func(a servertest.Attempt) {
+			c.SetHandler(func(a servertest.Attempt) { applyWithinDeadline(a, startTime) })
+			a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
+		})
+		responses, _ := exchangeBatch(t, open(t.Context(), 1), newIdempotentBatch(time.Second, 10*time.Second), 0)
+		require.Equal(t, request.Applied, responses[0].Outcome)
+	})
+}
+
+func applyWithinDeadline(a servertest.Attempt, shardTimeMs uint64) {
+	if !a.IsWrite() || a.Request.RetryDeadlineMs > shardTimeMs {
+		a.Apply()
+		return
+	}
+	a.Reply(&onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{
+		Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, ShardTime: &onelogv1.ShardTime{TimeMs: shardTimeMs},
+	}})
 }
 
 func TestStream_KeepsAResultWhileAClientWithoutRetryDeadlineMayRetry(t *testing.T) {

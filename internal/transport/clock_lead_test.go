@@ -22,6 +22,7 @@ func TestClockLead_YieldsNoLaterClockThanTheFormerOne(t *testing.T) {
 		"the wall clock refutes the lead":       {lead: 8000, wall: 8000, peerBootID: 1},
 		"a wall clock far ahead confirms none":  {lead: 8000, wall: 3_600_000, peerBootID: 1},
 		"a wall clock far behind confirms none": {lead: 8000, wall: -3_600_000, peerBootID: 1},
+		"an unconfirmed lead is not subtracted": {peer: 8000, lead: 8000, wall: 3_600_000, peerBootID: 1, expected: 8000},
 		"the peer is behind":                    {peer: -8000, lead: -8000},
 		"delay has imitated that":               {lead: -700},
 		"the wall clock cannot confirm the lag": {peer: -8000, lead: -8000, wall: 3_600_000, expected: -8000},
