@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -20,6 +21,9 @@ type pauseMeter struct {
 	next    int
 	// earliestArrival is the result of getEarliestArrival.
 	earliestArrival atomic.Int64
+	// wallLeads is a ring of results of Server.getWallLead, with the indexes of samples. minWallLead is their minimum.
+	wallLeads   [pauseSampleCount]time.Duration
+	minWallLead atomic.Int64
 }
 
 func newPauseMeter() *pauseMeter {
@@ -31,7 +35,9 @@ func newPauseMeter() *pauseMeter {
 }
 
 // addSample runs at least pauseSampleInterval after its previous call.
-func (m *pauseMeter) addSample(now time.Duration) {
+func (m *pauseMeter) addSample(now, wallLead time.Duration) {
+	m.wallLeads[m.next] = wallLead
+	m.minWallLead.Store(int64(slices.Min(m.wallLeads[:])))
 	m.samples[m.next], m.next = now, (m.next+1)%pauseSampleCount
 	runningCount := 0
 	for runningCount < pauseSampleCount-1 && m.getSample(runningCount+1)-m.getSample(runningCount) <= maxSampleGap {
@@ -52,13 +58,19 @@ func (m *pauseMeter) getEarliestArrival() time.Duration {
 	return time.Duration(m.earliestArrival.Load())
 }
 
+// getWallLead returns what the wall clock has gained on the uptime, which stands still while the machine is suspended.
+func (s *Server) getWallLead() time.Duration {
+	now := time.Now()
+	return now.Round(0).Sub(s.startTime) - now.Sub(s.startTime)
+}
+
 func (s *Server) samplePauses() {
 	timer := time.NewTimer(pauseSampleInterval)
 	defer timer.Stop()
 	for {
 		select {
 		case <-timer.C:
-			s.pauses.addSample(s.getUptime())
+			s.pauses.addSample(s.getUptime(), s.getWallLead())
 			timer.Reset(pauseSampleInterval)
 		case <-s.closed:
 			return

@@ -14,7 +14,9 @@ import (
 // Request.retry_deadline_ms, unless the caller has set one.
 type retryDeadline struct {
 	// arrivedAt is the server's uptime from which the deadline counts.
-	arrivedAt             time.Duration
+	arrivedAt time.Duration
+	// wallLead is Server.getWallLead from before any suspension during which the request may have been in its socket.
+	wallLead              time.Duration
 	remainingRenewalCount uint8
 	// isUndated is set while the deadline counts from the time 0, so that no attempt can have taken effect.
 	isUndated bool
@@ -31,8 +33,8 @@ func (s *Server) getCallTime(topology *nodev1.Topology) uint64 {
 
 func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server, view *clusterView, shard uint32) {
 	if request.NeedsRetryDeadline(message) {
-		d.remainingRenewalCount = request.MaxRenewalCount
-		d.setDeadline(message, s, s.getCallTime(view.topology), view.timeEpochs[shard].Load())
+		d.remainingRenewalCount, d.wallLead = request.MaxRenewalCount, time.Duration(s.pauses.minWallLead.Load())
+		d.setDeadline(message, s.getUptime()-d.arrivedAt, s.getCallTime(view.topology), view.timeEpochs[shard].Load())
 	}
 }
 
@@ -49,14 +51,14 @@ func (d *retryDeadline) renewDeadline(message *onelogv1.Request, response *onelo
 	}
 	d.remainingRenewalCount--
 	view.timeEpochs[shard].Store(shardTime.Epoch)
-	d.setDeadline(message, s, shardTime.TimeMs, shardTime.Epoch)
+	d.setDeadline(message, d.getMaxAge(s), shardTime.TimeMs, shardTime.Epoch)
 	return true
 }
 
 // renewEpoch reports whether the request has arrived after the shard's time was set back, and message now has
 // that epoch. The deadline stays, so an earlier attempt may have taken effect.
 func (d *retryDeadline) renewEpoch(message *onelogv1.Request, response *onelogv1.Response, s *Server, view *clusterView, shard uint32) bool {
-	epoch := request.GetCallEpoch(response, s.getUptime()-d.arrivedAt)
+	epoch := request.GetCallEpoch(response, d.getMaxAge(s))
 	if epoch == 0 || d.remainingRenewalCount == 0 {
 		return false
 	}
@@ -66,9 +68,14 @@ func (d *retryDeadline) renewEpoch(message *onelogv1.Request, response *onelogv1
 	return true
 }
 
-func (d *retryDeadline) setDeadline(message *onelogv1.Request, s *Server, nowMs, epoch uint64) {
+// getMaxAge includes a suspension of this machine, which the shard's time has counted. A forward step of the wall clock looks the same.
+func (d *retryDeadline) getMaxAge(s *Server) time.Duration {
+	return s.getUptime() - d.arrivedAt + max(s.getWallLead()-d.wallLead, 0)
+}
+
+func (d *retryDeadline) setDeadline(message *onelogv1.Request, age time.Duration, nowMs, epoch uint64) {
 	d.isUndated = nowMs == 0
-	ageMs := uint64((s.getUptime() - d.arrivedAt).Milliseconds())
+	ageMs := uint64(age.Milliseconds())
 	message.RetryDeadlineMs, message.RetryTimeEpoch = nowMs-min(nowMs, ageMs)+uint64(request.GetRetryDurationMs(message.Idempotency)), epoch
 }
 

@@ -65,8 +65,13 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/router", "TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused"}},
 	},
 	{
+		name:         "node_renewal_ignores_suspension",
+		replacements: []replacement{{"internal/server/retry_deadline.go", " + max(s.getWallLead()-d.wallLead, 0)", ""}},
+		tests:        []testName{{"internal/server", "TestRenewDeadline_CountsASuspensionOfTheNode"}},
+	},
+	{
 		name:         "renewal_ignores_suspension",
-		replacements: []replacement{{"internal/router/session.go", "c.includeSuspension(now, time.Now().UnixMilli())", ""}},
+		replacements: []replacement{{"internal/router/shard.go", "c.includeSuspension(now, time.Now().UnixMilli())", ""}},
 		tests:        []testName{{"internal/router", "TestRenewExpiry_CountsASuspensionAfterTheStartOfTheCall"}},
 	},
 }

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// fixedTimeNode lacks cluster time if timeMs is 0.
+type fixedTimeNode struct {
+	Node
+	timeMs uint64
+}
+
+func (n fixedTimeNode) HasClusterTime() bool   { return n.timeMs != 0 }
+func (n fixedTimeNode) GetClusterTime() uint64 { return n.timeMs }
+
+func TestRenewDeadline_CountsASuspensionOfTheNode(t *testing.T) {
+	const arrivalMs = 1 << 40
+	for _, nodeTimeMs := range []uint64{0, arrivalMs} {
+		for wallGain, suspensionMs := range map[time.Duration]uint64{0: 0, time.Hour: 3_600_000} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &Server{config: Config{Node: fixedTimeNode{timeMs: nodeTimeMs}}, startTime: time.Now(), pauses: newPauseMeter()}
+				s.pauses.addSample(pauseSampleInterval, s.getWallLead()-wallGain)
+				s.pauses.addSample(2*pauseSampleInterval, s.getWallLead())
+				view := &clusterView{topology: &nodev1.Topology{FormatVersion: format.CurrentVersion}, timeEpochs: make([]atomic.Uint64, 1)}
+				message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}, Idempotency: &onelogv1.Idempotency{RetentionMs: 1}}
+				var deadline retryDeadline
+				deadline.initializeDeadline(message, s, view, 0)
+
+				refusal := &onelogv1.Response{Error: &onelogv1.Error{
+					ShardTime: &onelogv1.ShardTime{TimeMs: arrivalMs + suspensionMs}, TimeEpoch: &onelogv1.TimeEpoch{Epoch: 2, AgeMs: 60_000},
+				}}
+				require.True(t, deadline.renewDeadline(message, refusal, s, view, 0))
+				require.EqualValues(t, arrivalMs+request.MinRetryDuration.Milliseconds(), message.RetryDeadlineMs)
+				require.Equal(t, suspensionMs == 0, deadline.renewEpoch(message, refusal, s, view, 0))
+			})
+		}
+	}
+}
