@@ -39,8 +39,8 @@ const (
 	maxEncodedSize = MaxRequestSize + 256<<10
 
 	maxTTLMs = uint64(MaxTTL / time.Millisecond)
-	// maxExpiresAtMs is the end of the year 9999.
-	maxExpiresAtMs = 253402300799999
+	// MaxExpiresAtMs is the end of the year 9999.
+	MaxExpiresAtMs = 253402300799999
 )
 
 // Validate checks everything that needs no state, and returns the slot of the
@@ -145,8 +145,8 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewInvalidError("ttl_ms and expires_at_ms exclude each other")
 	case operation.TtlMs > maxTTLMs:
 		return NewInvalidError("ttl_ms %d exceeds the limit of %d (100 years)", operation.TtlMs, maxTTLMs)
-	case operation.ExpiresAtMs > maxExpiresAtMs:
-		return NewInvalidError("expires_at_ms %d exceeds the limit of %d", operation.ExpiresAtMs, uint64(maxExpiresAtMs))
+	case operation.ExpiresAtMs > MaxExpiresAtMs:
+		return NewInvalidError("expires_at_ms %d exceeds the limit of %d", operation.ExpiresAtMs, uint64(MaxExpiresAtMs))
 	}
 	return validateCondition(operation)
 }

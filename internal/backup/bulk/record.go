@@ -79,7 +79,8 @@ func appendLine(line []byte, r *record) []byte {
 	}
 	if r.expiresAtMs != 0 {
 		line = append(line, `,"expires_at":"`...)
-		line = append(time.UnixMilli(int64(r.expiresAtMs)).UTC().AppendFormat(line, time.RFC3339Nano), '"')
+		// An outage postpones the expiry of an idempotency record, possibly beyond what an import accepts.
+		line = append(time.UnixMilli(int64(min(r.expiresAtMs, request.MaxExpiresAtMs))).UTC().AppendFormat(line, time.RFC3339Nano), '"')
 	}
 	return append(line, "}\n"...)
 }

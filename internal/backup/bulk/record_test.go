@@ -89,6 +89,13 @@ func requireRoundTrip(t *testing.T, expected record) {
 	require.Equal(t, expected, actual)
 }
 
+func TestAppendLine_WritesNoExpiryBeyondTheYear9999(t *testing.T) {
+	line := appendLine(nil, &record{key: []byte("key"), expiresAtMs: request.MaxExpiresAtMs + 1})
+	decoded, _, err := newLineDecoder(0).decodeLine(line)
+	require.NoError(t, err)
+	require.EqualValues(t, request.MaxExpiresAtMs, decoded.expiresAtMs)
+}
+
 func FuzzDecodeLine(f *testing.F) {
 	for line := range validLines {
 		f.Add([]byte(line))
