@@ -3,6 +3,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 )
@@ -17,6 +18,8 @@ const (
 	// slowdownMs must pass too if fewer requests finish than usually arrive, unless the arrivals have risen by half.
 	// When a disk is slow, a commit takes as long for few requests as for many. See journal/overload-delay.md.
 	slowdownMs = 3000
+	// A slowdown may end in time for all requests, so it must also last for half of their shortest timeout, up to maxSlowdownMs.
+	maxSlowdownMs = 30_000
 	// minBacklogCount requests are no overload at any speed.
 	minBacklogCount = 32
 	// Overload lasts while the excess of arrivals is above 1/marginDivisor of the results, plus their random variation.
@@ -27,6 +30,17 @@ const (
 type window struct {
 	durationMs                  int64
 	arrivalCount, finishedCount int
+	// minTimeoutMs is the shortest recorded timeout, or 0.
+	minTimeoutMs uint32
+}
+
+// addTimeout ignores a timeoutMs of 0.
+func (w *window) addTimeout(timeoutMs uint32) {
+	w.minTimeoutMs = cmp.Or(min(w.minTimeoutMs, timeoutMs), w.minTimeoutMs, timeoutMs)
+}
+
+func (w window) isLastingSlowdown() bool {
+	return w.durationMs >= min(max(int64(w.minTimeoutMs/2), slowdownMs), maxSlowdownMs)
 }
 
 // getFinishedIn returns the number of requests that finish in durationMs at the window's rate.
@@ -34,19 +48,24 @@ func (w window) getFinishedIn(durationMs int64) float64 {
 	return float64(w.finishedCount) * float64(durationMs) / float64(w.durationMs)
 }
 
+func (w window) getArrivalsIn(durationMs int64) float64 {
+	return float64(w.arrivalCount) * float64(durationMs) / float64(max(w.durationMs, 1))
+}
+
 func (w window) isLongBacklog(requestCount int) bool {
 	return float64(requestCount-minBacklogCount) > w.getFinishedIn(overloadWindowCount*windowMs)
 }
 
 func (w *window) addWindow(other window) {
-	*w = window{w.durationMs + other.durationMs, w.arrivalCount + other.arrivalCount, w.finishedCount + other.finishedCount}
+	*w = window{w.durationMs + other.durationMs, w.arrivalCount + other.arrivalCount, w.finishedCount + other.finishedCount, w.minTimeoutMs}
+	w.addTimeout(other.minTimeoutMs)
 }
 
 func (w window) getExcessCount() int { return w.arrivalCount - w.finishedCount }
 
 // isSurgeOver reports whether the arrivals exceed the rate of usual by half, beyond their random variation.
 func (w window) isSurgeOver(usual window) bool {
-	expectedCount := float64(usual.arrivalCount) * float64(w.durationMs) / float64(max(usual.durationMs, 1))
+	expectedCount := usual.getArrivalsIn(w.durationMs)
 	return float64(w.arrivalCount) > 1.5*expectedCount+2*math.Sqrt(expectedCount)
 }
 
@@ -55,7 +74,7 @@ func (w window) isSurgeOver(usual window) bool {
 type Limiter struct {
 	windowStart int64
 	current     window
-	// usual has the arrivals of about the last slowdownMs without a growing backlog.
+	// usual has the arrivals of about the last slowdownMs without a growing or long backlog.
 	usual window
 	// growth is the sum of the windows in which the backlog has grown or lingered. Under overload
 	// it is constant, and its rate is the shard's capacity.
@@ -113,6 +132,11 @@ func (l *Limiter) IsFarExceeded(requestCount int) bool {
 // RecordArrivals counts new requests, admitted or not.
 func (l *Limiter) RecordArrivals(count int) { l.current.arrivalCount += count }
 
+// RecordTimeout takes the timeout of a new request, which is 0 if it has none. It is needed only while HasBacklog.
+func (l *Limiter) RecordTimeout(timeoutMs uint32) {
+	l.current.addTimeout(cmp.Or(timeoutMs, math.MaxUint32))
+}
+
 // RecordResult counts a request that was served.
 func (l *Limiter) RecordResult(latencyMs int64) {
 	l.current.finishedCount++
@@ -155,7 +179,10 @@ func (l *Limiter) detectOverload(ended window, requestCount int) {
 	if !isGrowing && !isLingering {
 		// The base latency rises slowly, so that it follows a disk or network that has become slower.
 		l.growth, l.windowCount, l.baseLatencyMs = window{}, 0, l.baseLatencyMs+1
-		l.recordUsualArrivals(ended)
+		// A long backlog fails to grow mostly in the windows with few arrivals, after which the usual ones would seem a surge.
+		if float64(requestCount-minBacklogCount) <= ended.getArrivalsIn(overloadWindowCount*windowMs) {
+			l.recordUsualArrivals(ended)
+		}
 		return
 	}
 	l.growth.addWindow(ended)
@@ -163,7 +190,7 @@ func (l *Limiter) detectOverload(ended window, requestCount int) {
 	// Requests that timed out, or that a fixed limit has refused, are missing from requestCount.
 	backlogCount := max(requestCount, l.growth.getExcessCount())
 	isSlowdown := !l.growth.isSurgeOver(l.usual) && l.growth.getFinishedIn(l.usual.durationMs) < float64(l.usual.arrivalCount)
-	isLasting := l.windowCount == overloadWindowCount && (!isSlowdown || l.growth.durationMs >= slowdownMs)
+	isLasting := l.windowCount == overloadWindowCount && (!isSlowdown || l.growth.isLastingSlowdown())
 	if isLasting && l.growth.isLongBacklog(backlogCount) {
 		l.meanCount = l.growth.getFinishedIn(l.baseLatencyMs + queueDelayMs)
 		l.limit = computeLimit(l.meanCount)

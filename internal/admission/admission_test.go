@@ -217,6 +217,28 @@ func TestLimiter_LimitsASurgeSoonerThanALastingSlowdown(t *testing.T) {
 	require.Positive(t, slowdown.runFor(slowdownMs+2*windowMs).refusedCount)
 }
 
+func TestLimiter_TakesUnevenArrivalsDuringASlowdownForNoSurge(t *testing.T) {
+	var l Limiter
+	now, requestCount := int64(0), 0
+	runWindows := func(windowCount, arrivalCount, finishedCount int) {
+		for range windowCount {
+			l.RecordArrivals(arrivalCount)
+			l.RecordTimeout(60_000)
+			for range finishedCount {
+				l.RecordResult(1)
+			}
+			now, requestCount = now+windowMs, requestCount+arrivalCount-finishedCount
+			l.UpdateLimit(now, requestCount)
+			require.Zero(t, l.GetLimit(), "at %d ms", now)
+		}
+	}
+	runWindows(50, 20, 20)
+	for range 25 {
+		runWindows(7, 22, 6)
+		runWindows(1, 4, 6)
+	}
+}
+
 func TestLimiter_RefusesNothingWhileALongBacklogDoesNotGrow(t *testing.T) {
 	m := newQueueModel(100)
 	for range 500 * capacityPerMs {

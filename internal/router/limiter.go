@@ -29,12 +29,17 @@ type callLimiter struct {
 }
 
 // recordCall counts an admitted call.
-func (l *callLimiter) recordCall(slot uint16) {
+func (l *callLimiter) recordCall(c *call) {
 	l.callCount.Add(1)
+	var timeoutMs uint32
+	if c.deadline != 0 {
+		timeoutMs = request.ConvertTimeout(c.deadline - c.startedAt)
+	}
+	l.RecordTimeout(timeoutMs)
 	switch l.RecordArrivals(1); {
 	case l.voteCount == 0:
-		l.candidateSlot, l.voteCount = slot, 1
-	case slot == l.candidateSlot:
+		l.candidateSlot, l.voteCount = c.slot, 1
+	case c.slot == l.candidateSlot:
 		l.voteCount = min(l.voteCount+1, 2*hotVoteCount)
 	default:
 		l.voteCount--

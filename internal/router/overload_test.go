@@ -101,6 +101,27 @@ func TestSubmit_HasNoErrorAfterShortStall(t *testing.T) {
 	})
 }
 
+func TestSubmit_RefusesInASlowdownOnlyAfterHalfOfTheShortestTimeout(t *testing.T) {
+	for _, test := range []struct {
+		slowdown, otherTimeout time.Duration
+		isRefused              bool
+	}{{12 * time.Second, time.Minute, false}, {12 * time.Second, 20 * time.Second, true}, {32 * time.Second, time.Hour, true}} {
+		runTest(t, func(t *testing.T, f fixture) {
+			slowdownStart, finishTime := time.Now().Add(5*time.Second), time.Now()
+			f.handleWrites(func(a servertest.Attempt) {
+				finishTime = time.Now().Add(max(time.Until(finishTime), 0) + time.Millisecond)
+				if elapsed := finishTime.Sub(slowdownStart); elapsed > 0 && elapsed < test.slowdown {
+					finishTime = finishTime.Add(15 * time.Millisecond)
+				}
+				time.AfterFunc(time.Until(finishTime), a.Apply)
+			})
+			time.AfterFunc(7*time.Second, func() { f.submitWrites(1, 1, test.otherTimeout) })
+			failed := f.offerLoad(1, test.slowdown+15*time.Second, 2*time.Minute)().failed
+			require.Equal(t, test.isRefused, len(failed) > 0, "%+v: %d writes failed", test, len(failed))
+		})
+	}
+}
+
 func TestSubmit_RefusesUnsentBacklogWhenOverloadBegins(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		const windowCount = 8192

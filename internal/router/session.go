@@ -58,7 +58,6 @@ func (s *shard) renewExpiry(c *call, shardTime *onelogv1.ShardTime, now time.Dur
 		return false
 	}
 	c.renewalCount++
-	c.includeSuspension(now, time.Now().UnixMilli())
 	s.timeEpoch = max(s.timeEpoch, shardTime.Epoch)
 	if c.isUnknown {
 		c.detachEncoding()

@@ -101,7 +101,7 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		s.writeLimiter.startWindow(now)
 		r.activateShard(s, now)
 	}
-	s.getLimiter(c.isRead).recordCall(c.slot)
+	s.getLimiter(c.isRead).recordCall(c)
 	target, first := s.startAttempt(c, now)
 	s.mutex.Unlock()
 	// All callers of a hot shard share its mutex, and enqueue can wake a thread.
@@ -266,6 +266,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		// Either can mean that the session's expiry or the retry deadline was based on a wrong cluster time.
 		if code := response.GetError().GetCode(); code == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED || code == onelogv1.ErrorCode_ERROR_CODE_INVALID {
 			r.reportStaleRouting()
+			c.includeSuspension(now, time.Now().UnixMilli())
 		}
 		return s.renewExpiry(c, response.GetError().GetShardTime(), now) || s.renewEpoch(c, response, now) || s.repeatUndated(c, response, now) || c.delayRenewal(response, now)
 	}

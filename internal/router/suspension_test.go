@@ -17,8 +17,13 @@ func TestRenewExpiry_CountsASuspensionAfterTheStartOfTheCall(t *testing.T) {
 	message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}, Idempotency: &onelogv1.Idempotency{RetentionMs: 1}}
 	c := r.newCall(t.Context(), message, 0, nil, r.getNow())
 	// The call is held, so it needs no link.
-	c.wallOriginMs, c.isHeld = c.wallOriginMs-time.Hour.Milliseconds(), true
-	require.True(t, r.getShard(1).renewExpiry(c, &onelogv1.ShardTime{TimeMs: shardTimeMs}, r.getNow()))
+	c.wallOriginMs, c.clusterStartMs, c.isHeld = c.wallOriginMs-time.Hour.Milliseconds(), 1, true
+	refusal := &onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{
+		Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, TimeEpoch: &onelogv1.TimeEpoch{Epoch: 2, AgeMs: 600_000},
+	}}
+	require.False(t, r.getShard(1).retryCall(attempt{call: c}, nil, refusal, r.getNow()), "the call precedes the epoch")
+	refusal.Error.ShardTime = &onelogv1.ShardTime{TimeMs: shardTimeMs}
+	require.True(t, r.getShard(1).retryCall(attempt{call: c}, nil, refusal, r.getNow()))
 	require.NoError(t, message.UnmarshalVT(c.encoded))
 	require.Less(t, message.RetryDeadlineMs, uint64(shardTimeMs))
 }

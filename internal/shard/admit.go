@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -47,6 +49,16 @@ func newBacklogRefusal() *onelogv1.Response {
 	return kv.NewTransientRefusal(request.ReasonShardBacklog, "requests arrive faster than the shard finishes them")
 }
 
+// getTimeoutMs returns 0 without a timeout. Only the context has that of a unary or HTTP request.
+func (t *Task) getTimeoutMs() uint32 {
+	if t.TimeoutMs == 0 && t.Context != nil {
+		if deadline, hasDeadline := t.Context.Deadline(); hasDeadline {
+			return request.ConvertTimeout(time.Until(deadline))
+		}
+	}
+	return t.TimeoutMs
+}
+
 // admitTask counts a task until releaseTask, and returns its refusal or nil. Light clients have higher
 // limits. Heavy ones are therefore refused first, until their load is near that of the others.
 func (s *Shard) admitTask(task *Task) *onelogv1.Response {
@@ -61,6 +73,9 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 	roomCount, limitPercent := SharedTaskCount-load.taskCount, 150
 	if load.isLight(task) {
 		roomCount, limitPercent = SharedTaskCount/2, 200
+	}
+	if s.leader != nil && s.leader.limiters[kind].HasBacklog() {
+		s.leader.limiters[kind].RecordTimeout(task.getTimeoutMs())
 	}
 	if s.leader != nil && !s.leader.limiters[kind].AdmitRequest(s.taskCounts[kind], limitPercent) {
 		return newBacklogRefusal()
