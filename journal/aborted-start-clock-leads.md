@@ -9,7 +9,7 @@ A start stored them half a second after its replay, so one that ended sooner loo
 
 **Fix.** A start gives current leads its own boot number before the log records that boot. The leads count in the boot that they name and in the next one, so a crash on either side of the log's write keeps them.
 
-**What remains.** If the disk refuses the file for a whole run, the next start needs the wall clock to confirm the leads. If a start ends between the two writes and an earlier release runs next,
+**What remains.** If the disk refuses the file for a whole run, the next start needs the wall clock to confirm the leads, which was [fixed later](full-disk-clock-leads.md). If a start ends between the two writes and an earlier release runs next,
 the leads count once after that run. They then yield a time that the node had before it.
 
 **Cost.** One small synced write per start, if the clocks differ.

@@ -79,6 +79,8 @@ type store struct {
 	// flushProblem is the error of the latest flush, or nil.
 	flushProblem atomic.Pointer[string]
 	congestion   disk.Congestion
+	// storedClockLeads is the payload of clockLeadsName. After the start, only the job of keepClockLeads uses it.
+	storedClockLeads []byte
 }
 
 func (c *Config) buildLogOptions(d directory) logstore.Options {
@@ -161,9 +163,9 @@ func (s *store) openFiles() (err error) {
 	logOptions := s.config.buildLogOptions(s.node.directory)
 	logOptions.Congestion, logOptions.OnFailure = &s.congestion, s.fail
 	logOptions.SyncedPosition = s.config.Marker.GetPosition()
-	logOptions.OnBoot = func(boots []logstore.Position) {
-		s.renewClockLeads(boots[len(boots)-1].BootNumber)
+	logOptions.OnBoot = func(boots []logstore.Position) error {
 		s.config.Marker.PrepareBoot(boots)
+		return s.renewClockLeads(boots[len(boots)-1].BootNumber)
 	}
 	logOptions.OnSync = func(duration time.Duration, payloadBytes int) {
 		s.config.Marker.SetOffset(s.log.GetPosition().Offset)

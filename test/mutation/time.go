@@ -43,8 +43,23 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "aborted_start_invalidates_clock_leads",
-		replacements: []replacement{{"internal/node/store.go", "s.renewClockLeads(boots[len(boots)-1].BootNumber)", ""}},
+		replacements: []replacement{{"internal/node/store.go", "s.renewClockLeads(boots[len(boots)-1].BootNumber)", "s.renewClockLeads(0)"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByAnAbortedStartAfterAReboot")},
+	},
+	{
+		name:         "clock_leads_need_free_space",
+		replacements: []replacement{{"internal/storage/disk/in_place.go", "&& len(data) >= 2*slotSize {", "&& false {"}},
+		tests:        []testName{nameSimulationTest("TestReboot_KeepsClusterTimeIfTheClocksHaveDivergedOnFullDisks")},
+	},
+	{
+		name:         "boot_follows_failed_renewal_of_clock_leads",
+		replacements: []replacement{{"internal/node/clock_leads.go", "return s.storeClockLeads(renewed)", "_ = s.storeClockLeads(renewed)"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARunWhoseDiskRefusesWrites/io_error")},
+	},
+	{
+		name:         "only_valid_slot_overwritten_first",
+		replacements: []replacement{{"internal/storage/disk/in_place.go", "slices.Reverse(offsets)", ""}},
+		tests:        []testName{{"internal/storage/disk", "TestWriteInPlace_KeepsAPayloadThroughConsecutiveCrashes"}},
 	},
 	{
 		name:         "copyset_takes_later_time",

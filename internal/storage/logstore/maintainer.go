@@ -64,7 +64,9 @@ func newMaintainer(s *Store, r *recovery) *maintainer {
 // initialize records the new boot and, in a new log, creates the first segment.
 func (m *maintainer) initialize() (err error) {
 	s := m.store
-	s.options.OnBoot(s.boots)
+	if err := s.options.OnBoot(s.boots); err != nil {
+		return err
+	}
 	if m.controlHandle, err = s.directory.openForWrite(s.directory.getControlPath()); err != nil {
 		return err
 	}

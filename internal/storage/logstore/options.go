@@ -53,7 +53,8 @@ type Options struct {
 	Congestion *disk.Congestion
 	Logger     *slog.Logger
 	// OnBoot runs before Open stores its boot, which is the last of boots. The others have their final offsets.
-	OnBoot func(boots []Position)
+	// Its error fails Open.
+	OnBoot func(boots []Position) error
 	// OnDurable runs after each sync. It must not block.
 	OnDurable func()
 	// OnSync reports the duration of each batch's write and sync, after GetPosition
@@ -76,7 +77,7 @@ func (o *Options) applyDefaults() error {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	if o.OnBoot == nil {
-		o.OnBoot = func([]Position) {}
+		o.OnBoot = func([]Position) error { return nil }
 	}
 	if o.OnDurable == nil {
 		o.OnDurable = func() {}

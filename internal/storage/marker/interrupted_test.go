@@ -11,7 +11,10 @@ import (
 
 // openLog is a start that ends before StartBoot, unless action calls that.
 func openLog(t *testing.T, device *simdisk.Disk, m *Marker, action func(*logstore.Store)) {
-	log, err := logstore.Open(logstore.Options{FS: device.Mount(), Directory: "/log", SegmentSize: 64 << 10, OnBoot: m.PrepareBoot})
+	log, err := logstore.Open(logstore.Options{FS: device.Mount(), Directory: "/log", SegmentSize: 64 << 10, OnBoot: func(boots []logstore.Position) error {
+		m.PrepareBoot(boots)
+		return nil
+	}})
 	require.NoError(t, err)
 	action(log)
 	require.NoError(t, log.Close())

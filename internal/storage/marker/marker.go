@@ -32,7 +32,7 @@ func (m *Marker) GetPosition() logstore.Position {
 	return logstore.Position{BootNumber: m.bootNumber.Load(), BootID: m.bootID.Load(), Offset: m.offset.Load()}
 }
 
-// PrepareBoot is logstore.Options.OnBoot. If the previous start ended between this call and StartBoot, its boot
+// PrepareBoot runs in logstore.Options.OnBoot. If the previous start ended between this call and StartBoot, its boot
 // has acknowledged nothing, and the marker moves there first. See journal/interrupted-start-marker.md.
 func (m *Marker) PrepareBoot(boots []logstore.Position) {
 	if count := len(boots); count >= 3 {
