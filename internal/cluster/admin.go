@@ -215,6 +215,9 @@ func checkDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) err
 		}
 		return transientError{err}
 	}
+	if err := checkReplicasAfterDrain(topology, survey, nodeIDs, int(remainingCount)); err != nil {
+		return err
+	}
 	for id, placement := range topology.Shards {
 		isAffected := slices.ContainsFunc(placement.NodeIds, func(nodeID uint32) bool { return slices.Contains(nodeIDs, nodeID) })
 		if isAffected && !survey.Shards[id].HasConfirmedLeader() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -19,6 +20,19 @@ func checkReplicasPerNode(options placement.Options, nodeCount int) error {
 	if count := (options.ShardCount*options.ReplicaCount + nodeCount - 1) / nodeCount; count > maxReplicasPerNode {
 		return fmt.Errorf("shard count %d, replica count %d and node count %d give %d replicas per node, expected at most %d; use more nodes or lower counts",
 			options.ShardCount, options.ReplicaCount, nodeCount, count, maxReplicasPerNode)
+	}
+	return nil
+}
+
+// checkReplicasAfterDrain accepts every drain of nodes that do not serve, because a repair must not be refused.
+func checkReplicasAfterDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32, remainingCount int) error {
+	if !slices.ContainsFunc(topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool {
+		return slices.Contains(nodeIDs, descriptor.Id) && planner.IsServing(descriptor, survey.Statuses[descriptor.Id])
+	}) {
+		return nil
+	}
+	if err := checkReplicasPerNode(placement.Options{ShardCount: len(topology.Shards) - 1, ReplicaCount: int(topology.ReplicaCount)}, remainingCount); err != nil {
+		return fmt.Errorf("drain nodes %v: %w", nodeIDs, err)
 	}
 	return nil
 }
