@@ -10,6 +10,6 @@
 
 **Cost.** The part of a trace that does not fit in the pipe is lost, also if its reader is merely slow.
 
-**What remains.** A socket, such as that of journald, cannot be opened again, nor can another user's pipe. Those and a stopped terminal still block.
+**What remains.** A socket, such as that of journald, cannot be opened again, nor can another user's pipe. Those got [a relay](crash-relay.md) later. A stopped terminal still blocks.
 
 **Test.** `TestServer_ExitsAfterAFatalErrorWhileItsPipeIsFull`.

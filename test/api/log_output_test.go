@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,6 +26,23 @@ func newPipe(t *testing.T) (reader, writer *os.File) {
 // newFullPipe returns a pipe whose reader stays open, and to which any write blocks.
 func newFullPipe(t *testing.T) *os.File {
 	_, writer := newPipe(t)
+	return fillOutput(t, writer)
+}
+
+func newSocketPair(t *testing.T) (reader, writer *os.File) {
+	// The lock keeps the process of another test from inheriting the descriptors.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	syscall.CloseOnExec(ends[0])
+	syscall.CloseOnExec(ends[1])
+	reader, writer = os.NewFile(uintptr(ends[0]), "reader"), os.NewFile(uintptr(ends[1]), "writer")
+	t.Cleanup(func() { _, _ = reader.Close(), writer.Close() })
+	return reader, writer
+}
+
+func fillOutput(t *testing.T, writer *os.File) *os.File {
 	descriptor := int(writer.Fd())
 	require.NoError(t, syscall.SetNonblock(descriptor, true))
 	var err error
@@ -81,17 +100,44 @@ func TestServer_ServesAndExitsWhateverHappensToStandardError(t *testing.T) {
 	}
 }
 
-// SIGABRT takes the runtime's path of a panic: it prints the trace, and then exits.
-func TestServer_ExitsAfterAFatalErrorWhileItsPipeIsFull(t *testing.T) {
+// abortServer starts a server with output as its standard error, and waits for its exit after SIGABRT.
+// That signal takes the runtime's path of a panic: it prints the trace, and then exits.
+func abortServer(t *testing.T, output *os.File) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux can reopen a pipe")
+		t.Skip("the trace is non-blocking only on Linux")
 	}
 	var c commandLine
 	s := newServerProcess(t)
 	server := c.newCommand(devtest.NewContext(t), t, s.getArguments()...)
-	server.Stderr = newFullPipe(t)
+	server.Stderr = output
 	require.NoError(t, server.Start())
+	require.NoError(t, output.Close())
 	c.requireStatus(t, 0, "init", "--shards", "1", "--replicas", "1", s.clientAddress)
 	require.NoError(t, server.Process.Signal(syscall.SIGABRT))
 	require.EqualError(t, server.Wait(), "exit status 2")
+}
+
+func TestServer_ExitsAfterAFatalErrorWhileItsPipeIsFull(t *testing.T) {
+	abortServer(t, newFullPipe(t))
+}
+
+func TestServer_ExitsAfterAFatalErrorWhileItsSocketIsFull(t *testing.T) {
+	reader, writer := newSocketPair(t)
+	abortServer(t, fillOutput(t, writer))
+	// A write in the opposite direction fails once the relay has exited too.
+	require.Eventually(t, func() bool {
+		_, err := reader.Write([]byte{0})
+		return err != nil
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestServer_WritesTheTraceOfAFatalErrorToItsSocket(t *testing.T) {
+	reader, writer := newSocketPair(t)
+	received := make(chan []byte, 1)
+	go func() {
+		output, _ := io.ReadAll(reader)
+		received <- output
+	}()
+	abortServer(t, writer)
+	require.Contains(t, string(<-received), "SIGABRT: abort")
 }
