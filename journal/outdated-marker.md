@@ -59,6 +59,8 @@ That was not built. It needs a format version, because earlier releases would ig
 
 A poll after the upgrade is no substitute. It has to meet the comparisons of every missed version, and the shard does not keep those memberships. After enough rebuilds, no reporter has been a voter in them.
 
+Both scripts still show the waits. At 9bb6a08, `TestOutdatedMembership_DoesNotKeepAVoterOutOfAnElection/marker` passed with 200 values of `REPLAY_SEED`, but the interval before the poll remains, so another schedule can hit it.
+
 ## Cost
 
 A restart with a marker needs one round of messages per shard, and one log record and a sync on each voter that answers. The replica activates at the next tick of 50 ms. The messages are those of format version 2.
