@@ -179,6 +179,16 @@ func TestRepeat_DatedByALaterClockIsNotAppliedAgainAfterAnImport(t *testing.T) {
 	}
 }
 
+func TestCall_DatedBeforeAStepBackWithoutARewindIsRefused(t *testing.T) {
+	shard := newTimedShard(t)
+	delayed := shard.startCall("payment", 1, shortRetentionMs)
+	delayed.RetryDeadlineMs += hourMs / 6
+	shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
+	response := shard.applyAttempt(shortRetentionMs+minExtensionMs, delayed)
+	requireError(t, response, request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
+	require.Equal(t, shard.now, response.Error.ShardTime.GetTimeMs())
+}
+
 func TestRepeat_IsAppliedAtMostOnceWithAnyRetentions(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shard := newTimedShard(t)

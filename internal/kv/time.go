@@ -5,6 +5,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -128,7 +129,21 @@ func (e *Evaluator) checkRetryDeadline(message *onelogv1.Request) *onelogv1.Resp
 	if message.RetryDeadlineMs == 0 {
 		return nil
 	}
-	return e.checkExpiry("retry_deadline_ms", message.RetryDeadlineMs, message.RetryTimeEpoch, e.precedesRewind(message))
+	refusal := e.checkExpiry("retry_deadline_ms", message.RetryDeadlineMs, message.RetryTimeEpoch, e.precedesRewind(message))
+	if refusal == nil && e.precedesUnloggedStep(message) {
+		return e.addShardTime(NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, fmt.Sprintf(
+			"retry_deadline_ms %d dates the call after shard time %d, so cluster time may have been set back since", message.RetryDeadlineMs, e.time.Deadline)))
+	}
+	return refusal
+}
+
+// precedesUnloggedStep reports whether the call of message starts in the future, and no rewind explains that.
+// A shard that had no entry at the wrong time logs no rewind if all nodes restart with earlier clocks.
+func (e *Evaluator) precedesUnloggedStep(message *onelogv1.Request) bool {
+	if bound := e.time.RewindBound; bound != nil && message.RetryDeadlineMs <= bound.TimeMs+maxSessionLifetimeMs {
+		return false
+	}
+	return message.RetryDeadlineMs > max(e.time.Deadline, e.requestTime.now)+uint64(request.GetRetryDurationMs(message.Idempotency))+maxDatingErrorMs
 }
 
 // precedesRewind reports whether shard time may have been set back since the retry deadline of message was chosen.
@@ -170,9 +185,14 @@ func (e *Evaluator) checkExpiry(field string, expiresAt, epoch uint64, isRewound
 	default:
 		return nil
 	}
+	return e.addShardTime(response)
+}
+
+// addShardTime lets a call without an unanswered attempt renew its expiry.
+func (e *Evaluator) addShardTime(response *onelogv1.Response) *onelogv1.Response {
 	// A forwarding node of format version 1 would not remove it after an unknown outcome.
 	if hasTwoClocks(&e.time, e.host) {
-		response.Error.ShardTime = &onelogv1.ShardTime{TimeMs: deadline, Epoch: e.getTimeEpoch()}
+		response.Error.ShardTime = &onelogv1.ShardTime{TimeMs: e.time.Deadline, Epoch: e.getTimeEpoch()}
 	}
 	return response
 }

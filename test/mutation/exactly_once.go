@@ -65,6 +65,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/router", "TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused"}},
 	},
 	{
+		name:         "call_from_the_future_executes",
+		replacements: []replacement{{"internal/kv/time.go", "refusal == nil && e.precedesUnloggedStep(message)", "false"}},
+		tests:        []testName{{"internal/kv", "TestCall_DatedBeforeAStepBackWithoutARewindIsRefused"}},
+	},
+	{
 		name:         "node_renewal_ignores_suspension",
 		replacements: []replacement{{"internal/server/retry_deadline.go", " + max(s.getWallLead()-d.wallLead, 0)", ""}},
 		tests:        []testName{{"internal/server", "TestRenewDeadline_CountsASuspensionOfTheNode"}},
