@@ -39,7 +39,6 @@ With a replay budget of 2 MiB and a retention budget of 4 MiB, transactions of 4
 Only a refusal could keep the bound, and both kinds were rejected. Refusing the request would make the documented limit of 4 MiB depend on one node's setting, and a follower could not refuse it. Refusing such budgets would stop nodes that start today.
 The default segment of 32 MiB holds any entry.
 
-## Open: a few blocks after restarts and membership changes
+## Restarts and membership changes
 
-Seed 250016 exceeded a replay budget of 512 KiB by 5% after repeated crashes. The flush lag test fails with 4 of 60 schedules if it excuses only new terms, so membership changes exceed the budget too.
-Its allowance is therefore wider than the documented exceptions, and wider than in format version 4. Neither cause was traced.
+Seed 250016 and the remaining failures of the flush lag test are traced in [replay-budget-elections.md](replay-budget-elections.md). That test now allows no excess.

@@ -12,5 +12,22 @@
 
 **Test.** `TestFaultyFlushes_OfSeveralShardsThrottleNoOtherShardOfTheirWorker` stalls or fails six shards. Before the fix, 200 small puts to a seventh took 199 and 31 flushes. On a real process with three failing shards they now take none.
 
-**Open.** A second check found that nine failing shards of 16 still stop a node, with 11 MiB of a replay budget of 64 MiB. The log takes more than eight old shards for a lag of all flushes, and throttles instead of moving their entries.
-Leaving stalled shards out of that count was not built: on a slow or full disk all shards are stalled, and the log would copy their entries when the disk can least afford it. `test/repro/nine_stalled_shards_stop_node.py` shows it.
+## Nine failing shards stopped the node
+
+**Found by** a second check: nine failing shards of 16 stopped a node, with 11 MiB of a replay budget of 64 MiB.
+
+**Cause.** The log took more than eight old shards for a lag of all flushes, and throttled instead of moving their entries.
+
+**Fix.** A shard whose last flush *failed* does not count, because slower appends do not help it. Its entries take the existing path of a move, so no rule of truncation changes. I had first rejected this for all stalled shards, since a slow disk should not also copy the log. Slow shards therefore still count, and nine blocked flushes still throttle a node.
+
+**Cost.** When all flushes fail, the log copies their entries once. On a full disk that move fails or replaces a segment, as it did for eight shards.
+
+**Tests.** `TestFailedFlushes_OfNineShardsStopNoOtherShard` and `TestRecordFlushFailure_EndsTheLagAndKeepsTheEntries`. The check's script now completes its 3,000 puts on a real process.
+
+## One stalled shard stopped the node in an extended segment
+
+**Found by** `TestFaultyFlush_OfOneShardStopsNoOtherShardOfItsWorker`, which failed with 11 of 24 schedules once the age limit was 64 KiB lower.
+
+**Cause.** A large entry extends its file, which is then reused at up to twice the segment size. A move was due by the age at the next rollover, computed with the configured size. So the room could end before the move was due, and the throttled log did not reach that rollover.
+
+**Fix.** That age uses the file's capacity. None of 40 schedules fails. **Test.** `TestGetRoom_ReturnsWithAMoveWhileAnExtendedSegmentIsActive`.

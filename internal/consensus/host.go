@@ -47,6 +47,8 @@ type Host interface {
 	GetLogRoom() int64
 	// HasReserveFor reports whether even a full replica can take an entry with data, because reads wait for such entries.
 	HasReserveFor(g *Group, data []byte) bool
+	// GetTermStartRoom returns the bytes of committed entries that a full replica may take to reach the start of a term. It is not negative.
+	GetTermStartRoom(g *Group) int64
 
 	// ContainsPosition reports whether this node's log has reached a position.
 	ContainsPosition(position logstore.Position) bool

@@ -135,9 +135,19 @@ func (g *Group) handleLeaderMessage(sender *member, m *wire.Message) {
 
 // needsTermStart reports whether the log is about as long as the leader's and
 // lacks only the start of its term. Even a full replica takes those few
-// entries, because the leader serves no read until they commit.
+// entries, because the leader serves no read until they commit. The entries that were
+// committed without this replica must fit its room, or each election would add more.
 func (g *Group) needsTermStart(m *wire.Message) bool {
-	return !g.IsExcluded() && g.log.getTerm(g.log.lastIndex) < m.Term && g.log.lastIndex+maxLagEntries >= m.Commit
+	if g.IsExcluded() || g.log.getTerm(g.log.lastIndex) >= m.Term || g.log.lastIndex+maxLagEntries < m.Commit {
+		return false
+	}
+	var missedBytes int64
+	for _, entry := range m.Entries {
+		if entry.GetIndex() > g.log.lastIndex && entry.GetIndex() <= m.Commit {
+			missedBytes += int64(len(entry.Data))
+		}
+	}
+	return missedBytes <= g.host.GetTermStartRoom(g)
 }
 
 // stepMessage passes a message to the library. steady promises that it cannot

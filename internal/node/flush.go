@@ -234,6 +234,7 @@ func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 		hosted, state := flush.hosted, &flush.hosted.flush
 		if state.done, state.retryTime = nil, 0; err != nil {
 			state.retryTime = w.now + flushRetryMs
+			s.log.RecordFlushFailure(hosted.GetShard())
 			continue
 		}
 		f.releaseUsage(hosted)

@@ -39,9 +39,14 @@ func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
 func (w *worker) IsLightlyLoaded() bool { return w.isLightlyLoaded.Load() }
 
 func (w *worker) IsThrottled(r *consensus.Group) bool {
+	return w.isLogThrottled() || w.store.logStalled.Load() || w.exceedsLimits(r, throttledPercent)
+}
+
+// isLogThrottled reports whether the log is too near its budget for new proposals.
+func (w *worker) isLogThrottled() bool {
 	_, isLow := w.getLogRoom()
 	w.awaitsLogRoom = w.awaitsLogRoom || isLow
-	return isLow || w.store.logStalled.Load() || w.store.log.GetFlushLag() != logstore.FlushLagNone || w.exceedsLimits(r, throttledPercent)
+	return isLow || w.store.log.GetFlushLag() != logstore.FlushLagNone
 }
 
 func (w *worker) IsFull(r *consensus.Group) bool {
@@ -53,6 +58,15 @@ func (w *worker) HasReserveFor(r *consensus.Group, data []byte) bool {
 	hosted := w.shards[r.GetShard()]
 	return hosted != nil && !kv.HasEffects(data) && !r.IsExcluded() && w.GetLogRoom() > 0 &&
 		100*hosted.flush.usage.log <= reservePercent*w.flusher.shardLimit.log
+}
+
+// GetTermStartRoom leaves half of the replay budget to the node's other shards.
+func (w *worker) GetTermStartRoom(r *consensus.Group) int64 {
+	hosted := w.shards[r.GetShard()]
+	if hosted == nil {
+		return 0
+	}
+	return max(w.store.config.LogReplayBudget/2-hosted.flush.usage.log, 0)
 }
 
 func (w *worker) GetLogRoom() int64 {

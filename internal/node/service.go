@@ -98,6 +98,10 @@ func (v *service) ChangeMembership(ctx context.Context, request *nodev1.ChangeMe
 		var membership *nodev1.Membership
 		finished := make(chan error, 1)
 		_, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (struct{}, error) {
+			// A change takes four frames. If the throttling lasts, the leader hands over, and its successor makes the change.
+			if s.getWorker(request.ShardId).isLogThrottled() && hosted.CanHandOver() {
+				return struct{}{}, fmt.Errorf("%w: the leader of shard %d is throttled until its log has room", consensus.ErrRefused, request.ShardId)
+			}
 			replicaCount := len(v.node.LoadTopology().Shards[request.ShardId].NodeIds)
 			return struct{}{}, hosted.ChangeMembership(request, replicaCount, func(err error) {
 				membership = hosted.GetMembership()

@@ -78,6 +78,8 @@ func (h *testHost) GetLogRoom() int64                    { return math.MaxInt64 
 func (h *testHost) IsFull(*consensus.Group) bool         { return h.isFull }
 func (h *testHost) RecordElection(bool)                  {}
 
+func (h *testHost) GetTermStartRoom(*consensus.Group) int64 { return math.MaxInt64 }
+
 func (h *testHost) HasReserveFor(_ *consensus.Group, data []byte) bool { return !kv.HasEffects(data) }
 
 func (h *testHost) AppendLog(_ uint32, _ logstore.HardState, entries []*raftpb.Entry) {

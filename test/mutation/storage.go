@@ -82,6 +82,36 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_CoversWhatOneLargeAppendTakesOfTheSegments"}},
 	},
 	{
+		name:         "log_has_no_election_margin",
+		replacements: []replacement{{"internal/storage/logstore/room.go", "min(16*disk.BlockSize, s.options.ReplayBudget/8)", "0"}},
+		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_LeavesBlocksForTheEntriesThatStartTerms"}},
+	},
+	{
+		name:         "term_start_takes_unbounded_entries",
+		replacements: []replacement{{"internal/consensus/message.go", "missedBytes <= g.host.GetTermStartRoom(g)", "missedBytes >= 0"}},
+		tests:        []testName{nameSimulationTest("TestElections_LetNoFullReplicaTakeTheReplayBudget")},
+	},
+	{
+		name:         "term_start_takes_no_committed_entry",
+		replacements: []replacement{{"internal/consensus/message.go", "missedBytes <= g.host.GetTermStartRoom(g)", "missedBytes == 0"}},
+		tests:        []testName{nameSimulationTest("TestFullReplica_TakesTheEntriesThatANewLeaderNeedsForReads")},
+	},
+	{
+		name:         "membership_change_ignores_log_room",
+		replacements: []replacement{{"internal/node/service.go", "isLogThrottled() && hosted.CanHandOver()", "isLogThrottled() && false"}},
+		tests:        []testName{nameSimulationTest("TestChangeMembership_PassesToASuccessorWhileTheLeadersLogHasNoRoom")},
+	},
+	{
+		name:         "failed_flushes_count_as_lag",
+		replacements: []replacement{{"internal/storage/logstore/lag.go", "state.hasFailedFlush = true", "state.hasFailedFlush = false"}},
+		tests:        []testName{{"internal/storage/logstore", "TestRecordFlushFailure_EndsTheLagAndKeepsTheEntries"}, nameSimulationTest("TestFailedFlushes_OfNineShardsStopNoOtherShard")},
+	},
+	{
+		name:         "move_ignores_extended_segment",
+		replacements: []replacement{{"internal/storage/logstore/truncation.go", "max(s.getCapacity(active), active.dataSize)", "s.options.SegmentSize"}},
+		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_ReturnsWithAMoveWhileAnExtendedSegmentIsActive"}},
+	},
+	{
 		name:         "outdated_copy_restores_file",
 		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
 		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},

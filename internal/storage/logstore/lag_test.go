@@ -50,3 +50,21 @@ func TestGetFlushLag_IgnoresShardsWithOnlyUncommittedEntries(t *testing.T) {
 		require.Positive(t, h.store.GetStats().MovedBytes)
 	})
 }
+
+func TestRecordFlushFailure_EndsTheLagAndKeepsTheEntries(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		const shardCount = 2 * minLaggingShardCount
+		require.Contains(t, h.ageShards(shardCount, 1), FlushLagFull)
+		for id := range uint32(shardCount) {
+			h.store.RecordFlushFailure(id + 1)
+		}
+		synctest.Wait()
+		require.Equal(t, FlushLagNone, h.store.GetFlushLag())
+		h.writeSegments(0, 2*testRetention/testSegmentSize)
+		require.LessOrEqual(t, h.store.GetStats().SizeBytes, int64(testRetention))
+		h.restart(simdisk.PowerLoss)
+		for id := range uint32(shardCount) {
+			require.Zero(t, h.store.GetShards()[id+1].TruncatedIndex)
+		}
+	})
+}

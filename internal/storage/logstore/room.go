@@ -14,6 +14,15 @@ import (
 // segmentOverhead is what a large append cannot use of each segment: the footer, and the padding of its frames.
 const segmentOverhead = 3 * disk.BlockSize
 
+// getElectionMargin returns the part of the replay budget for the frames of elections and of membership changes
+// in progress. Nothing can refuse them, and each takes a block, so the reserve of a small segment holds too few.
+func (s *Store) getElectionMargin() int64 { return min(16*disk.BlockSize, s.options.ReplayBudget/8) }
+
+// getSegmentBudget returns the part of the replay budget for the segments, including the reserve. It requires s.mutex.
+func (s *Store) getSegmentBudget() int64 {
+	return s.options.ReplayBudget - s.getElectionMargin() - s.index.getMovedSize()
+}
+
 // getReserve returns the part of the replay budget that is kept for the appends during a move.
 func (s *Store) getReserve() int64 { return s.options.SegmentSize / 2 }
 
@@ -36,7 +45,7 @@ func (s *Store) LimitAppends(sizeBytes int64) {
 
 // getHeadroom returns the unused replay budget. It requires s.mutex.
 func (s *Store) getHeadroom(pinned *segment) int64 {
-	return s.options.ReplayBudget - s.index.getMovedSize() - s.index.getAge(pinned)
+	return s.getSegmentBudget() - s.index.getAge(pinned)
 }
 
 // updateHeadroom reports whether the reserve is in use. It requires s.mutex.
@@ -49,8 +58,7 @@ func (s *Store) updateHeadroom() (usesReserve bool) {
 	headroom := s.getHeadroom(pinned)
 	if usesReserve = headroom < s.getReserve(); usesReserve {
 		canMove := s.isTruncationEnabled && pinned.sequence+1 < active.sequence
-		isFlushable := func(target *segment) bool { return s.index.countFlushableShards(target) > 0 }
-		if !canMove && !isFlushable(pinned) && !slices.ContainsFunc(s.index.movedSegments, isFlushable) {
+		if !canMove && !s.index.hasFlushableShard(pinned) && !slices.ContainsFunc(s.index.movedSegments, s.index.hasFlushableShard) {
 			headroom = s.getReserve()
 		}
 	}

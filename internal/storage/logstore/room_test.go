@@ -70,6 +70,35 @@ func TestGetRoom_CoversWhatOneLargeAppendTakesOfTheSegments(t *testing.T) {
 	})
 }
 
+func TestGetRoom_LeavesBlocksForTheEntriesThatStartTerms(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		const shardCount, termCount = minLaggingShardCount + 1, 16
+		require.True(t, h.appendWhileRoomLasts(shardCount, true))
+		for step := range uint32(termCount) {
+			h.append(1+step%shardCount, 0, 0)
+			h.commit()
+			require.LessOrEqual(t, h.store.GetStats().ReplayBytes, int64(testReplayBudget), "step %d", step)
+		}
+	})
+}
+
+func TestGetRoom_ReturnsWithAMoveWhileAnExtendedSegmentIsActive(t *testing.T) {
+	for entrySize := testSegmentSize; entrySize < 2*testSegmentSize; entrySize += testSegmentSize / 4 {
+		runWithHarness(t, func(t *testing.T, h *harness) {
+			h.append(0, 0, entrySize)
+			h.commit()
+			for step := range 3 * testRetention >> 12 {
+				h.append(1, 0, 1)
+				h.commit()
+				h.flush(0, 0)
+				synctest.Wait()
+				_, isLow := h.store.GetRoom(0)
+				require.False(t, isLow, "step %d after an entry of %d bytes", step, entrySize)
+			}
+		})
+	}
+}
+
 func TestGetRoom_NeverEndsForUncommittedEntries(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		require.False(t, h.appendWhileRoomLasts(2, false))

@@ -56,6 +56,8 @@ type shardState struct {
 	extents      []extent
 	// expectedLocationCount sizes the next extent, so that it rarely has to grow.
 	expectedLocationCount int
+	// hasFailedFlush is set from RecordFlushFailure until SetFlushedIndex.
+	hasFailedFlush bool
 }
 
 // countExtentsBefore returns the number of extents that start before index.

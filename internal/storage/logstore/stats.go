@@ -45,7 +45,8 @@ func (s *Store) GetStats() Stats {
 func (s *Store) GetFlushCandidates() []uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	age := s.getMaxUnflushedAge() / 4 * 3
+	// The margin lowers the age limit, but must not shorten the time that a flush has before it.
+	age := max(3*s.getMaxUnflushedAge()-s.getElectionMargin(), 0) / 4
 	if pinned := s.index.findPinnedSegment(); pinned != nil && s.GetFlushLag() != FlushLagNone {
 		// The log may have stopped growing, so the shards that cause the lag must be among them.
 		age = min(age, s.index.getAge(pinned)-1)

@@ -218,6 +218,7 @@ func (s *Store) SetFlushedIndex(shard uint32, index uint64) {
 	defer s.mutex.Unlock()
 	if state := s.index.shards[shard]; state != nil {
 		state.flushedIndex = max(state.flushedIndex, index)
+		state.hasFailedFlush = false
 	}
 	isLagging := s.GetFlushLag() != FlushLagNone
 	if isLagging {

@@ -65,7 +65,7 @@ func (s *Store) getMinLogOffset() int64 {
 // getMaxUnflushedAge returns the age at which unflushed entries are moved aside.
 // A replay reads the moved files too, so they take from the budget, as does the reserve.
 func (s *Store) getMaxUnflushedAge() int64 {
-	return max(s.options.ReplayBudget-s.getReserve()-s.index.getMovedSize(), 0)
+	return max(s.getSegmentBudget()-s.getReserve(), 0)
 }
 
 // SetCurrent tells whether every replica of a shard keeps up with its leader. The log
@@ -205,9 +205,11 @@ func (m *maintainer) moveEntries() error {
 	return nil
 }
 
-// getNextAge returns the age of a segment at the next rollover.
+// getNextAge returns the age of a segment at the next rollover. It must not be
+// less, or the room could end before a move is due, and no rollover would follow.
 func (s *Store) getNextAge(target *segment) int64 {
-	return s.index.getActiveSegment().logOffset + s.options.SegmentSize - target.logOffset
+	active := s.index.getActiveSegment()
+	return active.logOffset + max(s.getCapacity(active), active.dataSize) - target.logOffset
 }
 
 // AssumeFlushed is SetFlushedIndex for a shard whose flushed index cannot be read. It returns the last

@@ -271,12 +271,17 @@ func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
 func (w *writer) getSegmentRoom(recordCount int) int64 {
 	footerSize := (w.active.recordCount+int64(recordCount))*footerBytesPerRecord +
 		int64(len(w.tails)*footerBytesPerShard+2*len(w.store.index.nodeState))
-	capacity := w.active.size
-	if !w.store.isSuitableSize(capacity) {
-		// An entry's age counts from the start of its segment, which may be from a start with larger budgets.
-		capacity = min(capacity, w.store.options.SegmentSize)
-	}
+	capacity := w.store.getCapacity(w.active)
 	return (capacity - w.active.dataSize - min(footerSize+1, capacity/2)) &^ (disk.BlockSize - 1)
+}
+
+// getCapacity returns the size to which the active segment is filled. A large entry may have extended its file in an earlier use.
+func (s *Store) getCapacity(active *segment) int64 {
+	if s.isSuitableSize(active.size) {
+		return active.size
+	}
+	// An entry's age counts from the start of its segment, which may be from a start with larger budgets.
+	return min(active.size, s.options.SegmentSize)
 }
 
 func (w *writer) rollOver() error {

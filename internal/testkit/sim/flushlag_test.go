@@ -38,8 +38,6 @@ func TestFlushLag_EndsAndKeepsPromisesUnderFaults(t *testing.T) {
 	options := drawOptions(seed, random)
 	// The memtable budget would otherwise throttle before the log does.
 	options.shardCount, options.memtableBudget, options.snapshotRate = 16, 4<<20, 0
-	// The reserve has 8 blocks. Each empty entry that starts a term takes one, and cannot be refused: see docs/log-format.md.
-	options.allowsTermExcess = true
 	outcome := runSimulation(t, options, func(s *simulation) {
 		defer runInBackground(s.ctx, func(ctx context.Context) {
 			for index := 0; clock.Sleep(ctx, 10*time.Millisecond) == nil; index++ {

@@ -44,14 +44,12 @@ type monitor struct {
 	removalCount int
 	// flippedTables holds the paths of the tables with a flipped bit, at most one per shard.
 	flippedTables map[*simNode]string
-	// statusesWithinBudget holds the latest status of each active node whose log was within the replay budget.
-	statusesWithinBudget map[*simNode]*nodev1.NodeStatus
 }
 
 func newMonitor(s *simulation) *monitor {
 	return &monitor{
 		simulation: s, statuses: map[*simNode]*nodev1.NodeStatus{}, counters: map[*process]map[string]uint64{},
-		leaders: map[shardTerm]uint64{}, storeIDs: map[*simNode]uint64{}, damagedNodes: map[*simNode]bool{}, statusesWithinBudget: map[*simNode]*nodev1.NodeStatus{},
+		leaders: map[shardTerm]uint64{}, storeIDs: map[*simNode]uint64{}, damagedNodes: map[*simNode]bool{},
 	}
 }
 
@@ -105,13 +103,7 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 		m.damagedNodes[machine] = true
 	}
 
-	var excess int64
-	if isActive && len(status.Replicas) > 0 && int64(status.ReplayBytes) <= s.options.replayBudget {
-		m.statusesWithinBudget[machine] = status
-	} else if s.options.allowsTermExcess {
-		excess = getTermExcess(m.statusesWithinBudget[machine], status)
-	}
-	if err := s.options.checkLogBudgets(status, excess); err != nil && s.options.checksLogBudgets {
+	if err := s.options.checkLogBudgets(status); err != nil && s.options.checksLogBudgets {
 		s.reportViolation("%s: %v", machine.host, err)
 	}
 	for _, replica := range status.Replicas {

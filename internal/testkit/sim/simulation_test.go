@@ -70,7 +70,6 @@ type options struct {
 	maxLogLatency, maxTableLatency      time.Duration
 	loadedTime                          time.Duration
 	keepsMarkers, checksLogBudgets      bool
-	allowsTermExcess                    bool
 	engineTuning                        engine.Tuning
 	workload                            history.Config
 }

@@ -121,3 +121,30 @@ func TestFaultyFlushes_OfSeveralShardsThrottleNoOtherShardOfTheirWorker(t *testi
 		})
 	}
 }
+
+// More than eight shards with old entries would otherwise count as a lag of all flushes.
+func TestFailedFlushes_OfNineShardsStopNoOtherShard(t *testing.T) {
+	const failedCount, valueSize = 9, 32 << 10
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.workerCount, options.shardCount = 1, 1, 1, failedCount+1
+	options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 32<<20, 1<<20, 16<<20, 16<<20
+	options.checksLogBudgets = true
+	runScenario(t, options, func(s *simulation, machine *simNode, _ []*simNode) {
+		s.stopWorkload()
+		machine.interceptLargeTables(func() error { return syscall.EFBIG })
+		defer machine.setInterceptor(nil)
+		value, random := make([]byte, valueSize), rand.NewChaCha8([32]byte{})
+		putValue := func(shard, index uint32) {
+			_, _ = random.Read(value)
+			response := s.sendThroughClient(newPut(s.getKey(shard, fmt.Sprint("key", index)), string(value)), 2*time.Second)
+			require.Equal(s.t, outcomeApplied, response.Outcome, "shard %d: %v", shard, response)
+		}
+		for index := range uint32(12 * failedCount) {
+			putValue(1+index%failedCount, index)
+		}
+		for range 2 * options.replayBudget / valueSize {
+			putValue(failedCount+1, 0)
+		}
+		require.Subset(s.t, machine.requireStatus().PinningShardIds, []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9})
+	})
+}

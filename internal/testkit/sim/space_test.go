@@ -20,26 +20,12 @@ import (
 // strictSegmentSize leaves a reserve that holds whatever a node cannot refuse: see docs/log-format.md.
 const strictSegmentSize = 2 << 20
 
-// getTermExcess returns the log bytes that a node cannot have refused between two statuses: for each
-// new term or membership, one block for the hard state and one for the entry.
-func getTermExcess(before, after *nodev1.NodeStatus) (excess int64) {
-	for _, replica := range after.Replicas {
-		changeCount := uint64(1)
-		if previous := findReplica(before, replica.ShardId); previous != nil {
-			changeCount = max(replica.Term, previous.Term) - previous.Term +
-				max(replica.Membership.GetVersion(), previous.Membership.GetVersion()) - previous.Membership.GetVersion()
-		}
-		excess += int64(changeCount) * 2 * disk.BlockSize
+// checkLogBudgets is for entries that are much smaller than a segment.
+func (o options) checkLogBudgets(status *nodev1.NodeStatus) error {
+	if int64(status.ReplayBytes) > o.replayBudget {
+		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, o.replayBudget)
 	}
-	return excess
-}
-
-// checkLogBudgets is for entries that are much smaller than a segment. It allows excess bytes above the replay budget.
-func (o options) checkLogBudgets(status *nodev1.NodeStatus, excess int64) error {
-	if limit := o.replayBudget + excess; int64(status.ReplayBytes) > limit {
-		return fmt.Errorf("replay_bytes is %d, expected at most %d", status.ReplayBytes, limit)
-	}
-	if limit := max(o.retentionBudget, o.replayBudget+(4+(excess+o.segmentSize-1)/o.segmentSize)*o.segmentSize); int64(status.LogBytes) > limit {
+	if limit := max(o.retentionBudget, o.replayBudget+4*o.segmentSize); int64(status.LogBytes) > limit {
 		return fmt.Errorf("log_bytes is %d, expected at most %d", status.LogBytes, limit)
 	}
 	return nil
