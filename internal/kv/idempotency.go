@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -49,6 +50,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
+		return refusal
+	}
+	if refusal := checkCallAge(task.Request, graceMs); refusal != nil {
 		return refusal
 	}
 	if refusal := e.checkGraceBounds(callStart, graceMs); refusal != nil {
@@ -109,9 +113,19 @@ func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, ope
 // attempt may have expired. The one that it has found can then be that of a later write.
 func (e *Evaluator) checkReplacement(message *onelogv1.Request) *onelogv1.Response {
 	if message.RetryDeadlineMs > e.time.Deadline-min(e.time.Deadline, request.GetRetentionMs(message.Idempotency)) && !e.precedesRewind(message) {
-		return nil
+		return checkCallAge(message, request.GetRetentionMs(message.Idempotency)+uint64(request.GetRetryDurationMs(message.Idempotency)))
 	}
 	return e.checkRetryDeadline(message)
+}
+
+// checkCallAge refuses an attempt that is at least maxAgeMs old by its sender's monotonic clock. Its retry deadline
+// does not show that if cluster time was set back while no leader ran, because the shard may then log no rewind.
+func checkCallAge(message *onelogv1.Request, maxAgeMs uint64) *onelogv1.Response {
+	if uint64(message.CallAgeMs) < maxAgeMs {
+		return nil
+	}
+	return NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
+		fmt.Sprintf("call_age_ms %d has reached the limit of %d, so the result of an earlier attempt may have expired", message.CallAgeMs, maxAgeMs))
 }
 
 // getCallStart returns a retention time that is not after the caller's first attempt, by the caller's estimate of cluster time.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,8 +18,8 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// maxFramingSize bounds what a batch adds to an encoded request: tag, length, ID and timeout.
-const maxFramingSize = 22
+// maxFramingSize bounds what a batch adds to an encoded request: tag, length, ID, timeout and call age.
+const maxFramingSize = 28
 
 // clockStep makes the next batch the fastest that the node has seen, which restarts its estimate of delays.
 const clockStep = 24 * time.Hour
@@ -237,6 +238,9 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 				timeout = min(timeout, relayTimeout)
 			}
 			suffix = appendVarintField(suffix, rpc.RequestTimeoutField, uint64(request.ConvertTimeout(timeout)))
+		}
+		if age := now - a.call.startedAt; age >= request.MinRetryDuration {
+			suffix = appendVarintField(suffix, rpc.RequestCallAgeField, uint64(min(age.Milliseconds(), math.MaxUint32)))
 		}
 		buffer = protowire.AppendTag(buffer, rpc.BatchRequestsField, protowire.BytesType)
 		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+len(suffix)))

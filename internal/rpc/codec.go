@@ -22,6 +22,7 @@ const (
 	RequestTimeoutField         protowire.Number = 9
 	RequestRetryDeadlineField   protowire.Number = 10
 	RequestRetryTimeEpochField  protowire.Number = 11
+	RequestCallAgeField         protowire.Number = 13
 	transactOperationsField     protowire.Number = 1
 )
 

@@ -7,6 +7,16 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "call_age_is_ignored",
+		replacements: []replacement{{"internal/kv/idempotency.go", "checkCallAge(task.Request, graceMs); refusal != nil", "checkCallAge(task.Request, graceMs); false"}},
+		tests:        []testName{{"internal/kv", "TestCall_DatedBeforeAnUnloggedStepBackAppliesOnceAfterAnyDelay"}},
+	},
+	{
+		name:         "call_age_is_not_sent",
+		replacements: []replacement{{"internal/router/stream.go", "age >= request.MinRetryDuration", "false"}},
+		tests:        []testName{{"internal/router", "TestEncodeBatch_SendsTheCallAgeFromTheShortestRetryDeadlineOn"}},
+	},
+	{
 		name:         "running_node_is_not_asked",
 		replacements: []replacement{ignoreReportedTimes},
 		tests:        []testName{nameSimulationTest("TestClockStep_ExpiresNothingWhicheverNodeKeepsRunning")},

@@ -997,8 +997,11 @@ type Request struct {
 	RetryTimeEpoch uint64 `protobuf:"varint,11,opt,name=retry_time_epoch,json=retryTimeEpoch,proto3" json:"retry_time_epoch,omitempty"`
 	// Stream only, with one unconditional put and a session, and only if Routing.tracks_imports is set.
 	ImportPosition *ImportPosition `protobuf:"bytes,12,opt,name=import_position,json=importPosition,proto3" json:"import_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With retry_deadline_ms: a lower bound of the monotonic time since the call's start. It shows that the
+	// deadline has passed even if cluster time was set back. An attempt before the deadline may omit it.
+	CallAgeMs     uint32 `protobuf:"varint,13,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1113,6 +1116,13 @@ func (x *Request) GetImportPosition() *ImportPosition {
 		return x.ImportPosition
 	}
 	return nil
+}
+
+func (x *Request) GetCallAgeMs() uint32 {
+	if x != nil {
+		return x.CallAgeMs
+	}
+	return 0
 }
 
 // ImportPosition identifies one write of an import, across processes and without a time
@@ -2482,7 +2492,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vallow_empty\x18\x05 \x01(\bR\n" +
-	"allowEmpty\"\xa4\x04\n" +
+	"allowEmpty\"\xc4\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -2499,7 +2509,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x11retry_deadline_ms\x18\n" +
 	" \x01(\x04R\x0fretryDeadlineMs\x12(\n" +
 	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\x12B\n" +
-	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\"z\n" +
+	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
+	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\"z\n" +
 	"\x0eImportPosition\x12\x1b\n" +
 	"\timport_id\x18\x01 \x01(\x06R\bimportId\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +

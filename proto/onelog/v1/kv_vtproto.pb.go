@@ -208,6 +208,7 @@ func (m *Request) CloneVT() *Request {
 	r.RetryDeadlineMs = m.RetryDeadlineMs
 	r.RetryTimeEpoch = m.RetryTimeEpoch
 	r.ImportPosition = m.ImportPosition.CloneVT()
+	r.CallAgeMs = m.CallAgeMs
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -950,6 +951,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.ImportPosition.EqualVT(that.ImportPosition) {
+		return false
+	}
+	if this.CallAgeMs != that.CallAgeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2039,6 +2043,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallAgeMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ImportPosition != nil {
 		size, err := m.ImportPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -3529,6 +3538,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.ImportPosition != nil {
 		l = m.ImportPosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5443,6 +5455,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallAgeMs", wireType)
+			}
+			m.CallAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9824,6 +9855,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallAgeMs", wireType)
+			}
+			m.CallAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
