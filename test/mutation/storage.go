@@ -112,6 +112,16 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_ReturnsWithAMoveWhileAnExtendedSegmentIsActive"}},
 	},
 	{
+		name:         "salvage_needs_the_state",
+		replacements: []replacement{{"internal/storage/engine/salvage.go", "isStateLost := errors.Is(err, ErrDamaged)", "isStateLost := false"}},
+		tests:        []testName{{"internal/storage/engine", "TestSalvage_WithoutAReadableStateKeepsTheRecordsAndTheDamage"}},
+	},
+	{
+		name:         "lost_state_reads_as_never_stored",
+		replacements: []replacement{{"internal/storage/engine/shard.go", "bytes.Equal(lost.first, span.StateKey)", "false"}},
+		tests:        []testName{{"internal/storage/engine", "TestSalvage_WithoutAReadableStateKeepsTheRecordsAndTheDamage"}},
+	},
+	{
 		name:         "outdated_copy_restores_file",
 		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
 		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},

@@ -21,6 +21,8 @@ type damagedEngine struct {
 	t      *testing.T
 	device *simdisk.Disk
 	models [2]shardModel
+	// lacksState is set while the first shard's state must be unreadable.
+	lacksState bool
 }
 
 func openDamagedEngine(t *testing.T) *damagedEngine {
@@ -50,8 +52,11 @@ func (d *damagedEngine) reopen() {
 	d.Engine, err = Open(options)
 	require.NoError(d.t, err)
 	for _, span := range testSpans {
-		_, err := d.LoadState(span)
-		require.NoError(d.t, err)
+		if _, err := d.LoadState(span); d.lacksState && span.Shard == testSpans[0].Shard {
+			require.ErrorIs(d.t, err, ErrDamaged)
+		} else {
+			require.NoError(d.t, err)
+		}
 	}
 }
 

@@ -2,7 +2,9 @@ package engine
 
 import (
 	"errors"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,7 +30,11 @@ func (e *Engine) salvageShard(shard *shard) error {
 		return nil
 	}
 	stored, err := e.readState(span)
-	if err != nil {
+	isStateLost := errors.Is(err, ErrDamaged)
+	if isStateLost {
+		// Without the shard's time, no record counts as expired.
+		stored = storedState{histogram: newExpiryHistogram(), lostRanges: slices.Clone(e.getLostRanges(span.Shard))}
+	} else if err != nil {
 		return err
 	}
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: stored.applied.GetIndex()}
@@ -43,17 +49,47 @@ func (e *Engine) salvageShard(shard *shard) error {
 		}
 		stored.lostRanges = append(stored.lostRanges, lost.keyRange)
 	}
+	lostRanges := stored.lostRanges
+	if isStateLost {
+		if err := e.markStateLost(shard, &stored); err != nil {
+			return err
+		}
+		// A loaded shard knows its ranges, and its next flush stores them with a new state.
+		if shard.histogram == nil {
+			lostRanges = stored.lostRanges
+		}
+	}
 	if err := writer.addStateTable(span, stored); err != nil {
 		return err
 	}
-	e.setLostRanges(span.Shard, stored.lostRanges)
+	e.setLostRanges(span.Shard, lostRanges)
 	if err := e.replaceSpan(e.ctx, shard, &writer); err != nil {
 		return err
 	}
-	e.setExpiryState(shard, stored.histogram, stored.applied)
+	if !isStateLost {
+		e.setExpiryState(shard, stored.histogram, stored.applied)
+	}
 	e.refreshDamage()
 	e.options.Logger.Error("removed a damaged table that blocked compactions", "shard", span.Shard,
 		"lost_range_count", len(stored.lostRanges), "kept_in", e.getSalvagePath(span.Shard))
+	return nil
+}
+
+// markStateLost adds a lost range from the state key on, for which readState fails. It covers the
+// whole span, because the state listed the earlier ranges. Any damaged table may have that state, so all are kept.
+func (e *Engine) markStateLost(owner *shard, stored *storedState) error {
+	e.mutex.Lock()
+	tables := maps.Clone(e.damage.tables)
+	e.mutex.Unlock()
+	lost := keyRange{owner.span.StateKey, owner.span.End}
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		if _, isLive := e.findLiveTable(name, owner.span); isLive {
+			if err := e.keepDamagedTable(owner.span.Shard, len(stored.lostRanges), unreadableRange{keyRange: lost, fileName: name}); err != nil {
+				return err
+			}
+		}
+	}
+	stored.lostRanges = append(stored.lostRanges, lost)
 	return nil
 }
 

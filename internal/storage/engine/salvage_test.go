@@ -132,3 +132,47 @@ func TestSalvage_LosesNoReadableRecordWhereverTheDamageIs(t *testing.T) {
 		})
 	}
 }
+
+func TestSalvage_WithoutAReadableStateKeepsTheRecordsAndTheDamage(t *testing.T) {
+	for _, isLoaded := range []bool{false, true} {
+		for _, hasRecordsBesideState := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				d, _ := openLayeredEngine(t, rand.New(rand.NewPCG(1, 1)))
+				if !hasRecordsBesideState {
+					require.NoError(t, installModel(d.Engine, testSpans[0], d.models[0]))
+				}
+				tables := d.listTables(testDirectory)
+				require.NoError(t, d.device.FlipBit(tables[len(tables)-1].Path, 8*20))
+				histogram := d.findShard(testSpans[0].Start).histogram
+				d.lacksState = true
+				d.reopen()
+				owner := d.findShard(testSpans[0].Start)
+				if isLoaded {
+					// The same as damage after LoadState, once the block has left the cache.
+					d.setExpiryState(owner, histogram, d.models[0].getState())
+				}
+				refusedNumbers := d.listRefusedNumbers()
+				require.Equal(t, hasRecordsBesideState, len(refusedNumbers) > 0)
+
+				require.NoError(t, d.salvageShard(owner))
+				require.False(t, d.hasDamagedTable(owner))
+				require.Len(t, d.listTables(d.getSalvagePath(owner.span.Shard)), 1)
+				if isLoaded {
+					d.flushShard(0, nil)
+					d.lacksState = false
+				}
+				for round := range 2 {
+					lostNumbers := slices.DeleteFunc(d.listRefusedNumbers(), func(number int) bool {
+						return !isLoaded && d.models[0].records[makeLongKey(number)] == ""
+					})
+					require.Subset(t, refusedNumbers, lostNumbers)
+					d.flushShard(1, makeRecords(testSpans[1], 0, 2+round, 0))
+					requireModel(t, d.Engine, testSpans[1], d.models[1])
+					d.reopen()
+				}
+				d.lacksState = false
+				d.requireRepair()
+			})
+		}
+	}
+}

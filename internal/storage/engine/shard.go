@@ -71,14 +71,14 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	}
 	defer shard.unlock()
 	stored, err := e.readState(span)
-	if err != nil {
-		return nil, err
-	}
-	e.setExpiryState(shard, stored.histogram, stored.applied)
 	if len(stored.lostRanges) > 0 {
 		e.setLostRanges(span.Shard, stored.lostRanges)
 		e.refreshDamage()
 	}
+	if err != nil {
+		return nil, err
+	}
+	e.setExpiryState(shard, stored.histogram, stored.applied)
 	return stored.applied, nil
 }
 
@@ -132,6 +132,7 @@ func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state 
 }
 
 // readState returns a nil state and an empty histogram for a shard that was never stored.
+// For a state that a salvage could not read, it returns the lost ranges and ErrDamaged.
 func (e *Engine) readState(span keyspace.Span) (storedState, error) {
 	value, closer, err := e.db.Get(span.StateKey)
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -147,6 +148,9 @@ func (e *Engine) readState(span keyspace.Span) (storedState, error) {
 	}
 	if stored.shard != span.Shard {
 		return storedState{}, fmt.Errorf("read state of shard %d: key %x belongs to shard %d", span.Shard, span.StateKey, stored.shard)
+	}
+	if slices.ContainsFunc(stored.lostRanges, func(lost keyRange) bool { return bytes.Equal(lost.first, span.StateKey) }) && stored.applied.SizeVT() == 0 {
+		return storedState{lostRanges: stored.lostRanges}, fmt.Errorf("read state of shard %d: %w: the state is lost", span.Shard, ErrDamaged)
 	}
 	// A salvage, or a rewrite by an earlier release, leaves an empty state for a shard that was never stored.
 	if stored.applied.SizeVT() == 0 {
