@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -26,6 +28,17 @@ func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.T
 		return gap < trustedTermGap/2
 	}))
 	return slices.Delete(starts, dropped, dropped+1)
+}
+
+// AdvancePosition applies the next committed entry to the index, the terms and the membership of position.
+func AdvancePosition(position *nodev1.AppliedState, entry *raftpb.Entry) (err error) {
+	if entry.GetTerm() > position.Term {
+		position.TermStarts = AppendTermStart(position.TermStarts, entry.GetIndex(), entry.GetTerm())
+	}
+	if position.Index, position.Term = entry.GetIndex(), entry.GetTerm(); entry.GetType() != raftpb.EntryNormal {
+		_, position.Membership, err = DecodeMembershipChange(entry.Data)
+	}
+	return err
 }
 
 // DetectSnapshotDivergence stops the replica, and returns true, if its committed entries contradict the history of a snapshot.

@@ -18,13 +18,14 @@ import (
 // It takes no part in Raft, and its log stays as it was, until a repair loads it or it is erased.
 // Its ID is among the worker's tombstones, so that no snapshot creates it again without that log.
 type unloadedReplica struct {
-	// flushedIndex is the index up to which the log may be truncated.
-	flushedIndex uint64
-	cause        error
+	// flushedIndex is the index up to which the log may be truncated. Its entry is committed, and has flushedTerm.
+	flushedIndex, flushedTerm uint64
+	cause                     error
 }
 
 func (w *worker) addUnloadedReplica(shard uint32, flushedIndex uint64, cause error) {
-	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, cause}, w.store.log.GetShards()[shard].ReplicaID
+	stored := w.store.log.GetShards()[shard]
+	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, findTerm(stored, flushedIndex), cause}, stored.ReplicaID
 	w.store.logger.Error("the replica cannot be loaded, and will be repaired from its peers", "shard", shard, "error", cause)
 }
 

@@ -131,12 +131,7 @@ func applyBatch(message []byte, state *kv.State, position *nodev1.AppliedState) 
 	}
 	entries, err := snapshot.DecodeEntries(batch, position.Index+1)
 	for _, entry := range entries {
-		if entry.GetTerm() > position.Term {
-			position.TermStarts = consensus.AppendTermStart(position.TermStarts, entry.GetIndex(), entry.GetTerm())
-		}
-		if position.Index, position.Term = entry.GetIndex(), entry.GetTerm(); entry.GetType() != raftpb.EntryNormal {
-			_, position.Membership, err = consensus.DecodeMembershipChange(entry.Data)
-		} else if len(entry.Data) > 0 {
+		if err = consensus.AdvancePosition(position, entry); entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
 			_, err = state.ApplyEntry(entry.Data)
 		}
 		if err != nil {

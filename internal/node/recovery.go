@@ -100,13 +100,18 @@ func (w *worker) loadReplica(shard uint32, applied *nodev1.AppliedState, stored 
 }
 
 func containsEntry(stored logstore.ShardLog, index, term uint64) bool {
+	return index <= stored.LastIndex && findTerm(stored, index) == term
+}
+
+// findTerm requires an index from stored.TruncatedIndex to stored.LastIndex.
+func findTerm(stored logstore.ShardLog, index uint64) uint64 {
 	foundTerm := stored.TruncatedTerm
 	for _, run := range stored.Terms {
 		if run.FirstIndex <= index {
 			foundTerm = run.Term
 		}
 	}
-	return index <= stored.LastIndex && foundTerm == term
+	return foundTerm
 }
 
 // resetLog makes a shard's log start after the engine's state. The term never decreases.

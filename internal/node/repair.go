@@ -51,6 +51,8 @@ type repair struct {
 	replicaID uint64
 	sources   []*nodev1.Member
 	minIndex  uint64
+	// committedTerm is 0, or the term of the committed entry at minIndex. See journal/repair-source-commit-index.md.
+	committedTerm uint64
 
 	installer *engine.Installer
 	// mergedKey is the last key that a merge of pages has decided. It may have no record.
@@ -157,10 +159,10 @@ func (r *repair) selectTarget(w *worker) error {
 			hosted.flush.isHeld = true
 		}
 		r.target, r.minIndex = &runningTarget{w, hosted}, hosted.GetAppliedIndex()
-		r.sources = slices.Clone(hosted.GetMembership().Members)
+		r.sources, r.committedTerm = slices.Clone(hosted.GetMembership().Members), 0
 	case unloaded != nil:
 		r.target, r.minIndex = &unloadedTarget{worker: w, shard: r.shard, replica: unloaded}, unloaded.flushedIndex
-		r.sources = nil
+		r.sources, r.committedTerm = nil, unloaded.flushedTerm
 		for _, nodeID := range r.store.node.LoadTopology().Shards[r.shard].NodeIds {
 			if nodeID != r.store.identity.NodeId {
 				r.sources = append(r.sources, &nodev1.Member{NodeId: nodeID})
@@ -268,6 +270,7 @@ func (r *repair) callSource(
 			return err
 		}
 	}
+	position.CommittedTerm = r.committedTerm
 	return call(ctx, abort, client, &nodev1.ReplicaRequest{
 		ClusterId: s.identity.ClusterId, ShardId: r.shard, ReplicaId: replicaID, Index: r.minIndex, Repair: position,
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -62,12 +63,13 @@ type capture struct {
 
 // captureReplica includes the memtables, so it needs no flush.
 func (w *worker) captureReplica(hosted *hostedReplica) (capture, error) {
-	return w.captureFromKey(hosted, hosted.span.Start)
+	return w.captureFromKey(hosted, hosted.span.Start, hosted.ExportState(), nil)
 }
 
-func (w *worker) captureFromKey(hosted *hostedReplica, firstKey []byte) (capture, error) {
-	view, err := w.store.engine.NewView(firstKey, hosted.span.End, hosted.GetState().GetMemtables()...)
-	return capture{state: hosted.ExportState(), view: view}, err
+// captureFromKey takes the records of the unapplied entries up to state.Index from tail.
+func (w *worker) captureFromKey(hosted *hostedReplica, firstKey []byte, state *nodev1.AppliedState, tail []*memtable.Table) (capture, error) {
+	view, err := w.store.engine.NewView(firstKey, hosted.span.End, append(tail, hosted.GetState().GetMemtables()...)...)
+	return capture{state: state, view: view}, err
 }
 
 // captureWholeLog is captureReplica at the last index of the log.
@@ -78,8 +80,7 @@ func (w *worker) captureWholeLog(hosted *hostedReplica) (capture, error) {
 	if err != nil {
 		return capture{}, err
 	}
-	view, err := w.store.engine.NewView(hosted.span.Start, hosted.span.End, append(tail, hosted.GetState().GetMemtables()...)...)
-	return capture{state: state, view: view}, err
+	return w.captureFromKey(hosted, hosted.span.Start, state, tail)
 }
 
 // captureFunc is captureReplica or captureWholeLog.
@@ -147,9 +148,15 @@ func (s *store) checkSource(request *nodev1.ReplicaRequest, hosted *hostedReplic
 }
 
 // waitUntilApplied waits for request.Index, because a follower learns of a commit after its leader.
+// It does not wait for an entry that the caller has committed, since no leader may be elected before the caller's repair.
 func (s *store) waitUntilApplied(ctx context.Context, request *nodev1.ReplicaRequest) error {
 	for deadline := time.Now().Add(transport.ResponseTimeout); ; time.Sleep(consensus.TickInterval / 8) {
-		appliedIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
+		appliedIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) {
+			if hosted.HasUnappliedEntry(request.Index, request.Repair.GetCommittedTerm()) {
+				return request.Index, nil
+			}
+			return hosted.GetAppliedIndex(), nil
+		})
 		if err != nil {
 			return err
 		}
@@ -191,10 +198,15 @@ func (s *store) captureRequestedKeys(request *nodev1.ReplicaRequest) captureFunc
 		if err := s.checkSource(request, hosted); err != nil {
 			return capture{}, err
 		}
-		if lastKey := request.Repair.GetLastKey(); bytes.Compare(lastKey, hosted.span.Start) >= 0 {
-			return w.captureFromKey(hosted, append(lastKey, 0))
+		state, tail, err := hosted.ExportCommittedTail(request.Index, request.Repair.GetCommittedTerm())
+		if err != nil {
+			return capture{}, err
 		}
-		return w.captureReplica(hosted)
+		firstKey := hosted.span.Start
+		if lastKey := request.Repair.GetLastKey(); bytes.Compare(lastKey, hosted.span.Start) >= 0 {
+			firstKey = append(bytes.Clone(lastKey), 0)
+		}
+		return w.captureFromKey(hosted, firstKey, state, tail)
 	}
 }
 

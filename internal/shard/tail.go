@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -22,8 +23,11 @@ func loadLastWrite(applied *nodev1.AppliedState) entryPosition {
 }
 
 // findLastWrite returns an entry after which no entry of the log has an effect.
-func (s *Shard) findLastWrite() entryPosition {
-	for _, entry := range slices.Backward(s.GetUnappliedEntries()) {
+func (s *Shard) findLastWrite() entryPosition { return s.findLastWriteWith(s.GetUnappliedEntries()) }
+
+// findLastWriteWith is findLastWrite for a prefix of the unapplied entries.
+func (s *Shard) findLastWriteWith(entries []*raftpb.Entry) entryPosition {
+	for _, entry := range slices.Backward(entries) {
 		if entry.GetType() == raftpb.EntryNormal && kv.HasEffects(entry.Data) {
 			return entryPosition{entry.GetTerm(), entry.GetIndex()}
 		}
@@ -38,7 +42,38 @@ func (s *Shard) findLastWrite() entryPosition {
 // An unapplied entry may have been acknowledged: a follower learns of a commit
 // with a later message, and stores it with a later append.
 func (s *Shard) ExportLogTail() (*nodev1.AppliedState, []*memtable.Table, error) {
-	applied, entries := s.ExportState(), s.GetUnappliedEntries()
+	return s.exportEntries(s.GetUnappliedEntries())
+}
+
+// HasUnappliedEntry reports whether the log has an entry with index and term after the applied index.
+func (s *Shard) HasUnappliedEntry(index, term uint64) bool {
+	appliedIndex := s.GetAppliedIndex()
+	return index > appliedIndex && index <= s.GetLastIndex() && s.GetUnappliedEntries()[index-appliedIndex-1].GetTerm() == term
+}
+
+// ExportCommittedTail is ExportLogTail up to an entry that another replica has committed, with the membership
+// changes. Unless HasUnappliedEntry is true for index and term, it returns the applied state.
+func (s *Shard) ExportCommittedTail(index, term uint64) (*nodev1.AppliedState, []*memtable.Table, error) {
+	if !s.HasUnappliedEntry(index, term) {
+		return s.ExportState(), nil, nil
+	}
+	entries := s.GetUnappliedEntries()[:index-s.GetAppliedIndex()]
+	exported, tail, err := s.exportEntries(entries)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.ExportPosition(exported)
+	for _, entry := range entries {
+		if err := consensus.AdvancePosition(exported, entry); err != nil {
+			return nil, nil, fmt.Errorf("decode the membership at index %d of shard %d: %w", entry.GetIndex(), s.GetShard(), err)
+		}
+	}
+	return exported, tail, nil
+}
+
+// exportEntries is ExportLogTail for a prefix of the unapplied entries.
+func (s *Shard) exportEntries(entries []*raftpb.Entry) (*nodev1.AppliedState, []*memtable.Table, error) {
+	applied := s.ExportState()
 	lastTerm := applied.Term
 	state, err := kv.NewState(applied)
 	if err != nil {
@@ -53,8 +88,8 @@ func (s *Shard) ExportLogTail() (*nodev1.AppliedState, []*memtable.Table, error)
 		}
 	}
 	exported := state.Export()
-	exported.Index, exported.Term, exported.Membership = s.GetLastIndex(), lastTerm, s.GetMembership()
-	lastWrite := s.findLastWrite()
+	exported.Index, exported.Term, exported.Membership = applied.Index+uint64(len(entries)), lastTerm, s.GetMembership()
+	lastWrite := s.findLastWriteWith(entries)
 	exported.LastWriteTerm, exported.LastWriteIndex = lastWrite.term, lastWrite.index
 	return exported, state.GetMemtables(), nil
 }

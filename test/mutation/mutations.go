@@ -305,6 +305,21 @@ var mutations = append([]mutation{
 		tests:        []testName{{"internal/backup", "TestRecover_KeepsUnappliedEntriesOfBestLog"}},
 	},
 	{
+		name:         "repair_waits_for_the_commit_index",
+		replacements: []replacement{{"internal/node/repair.go", "position.CommittedTerm = r.committedTerm", "position.CommittedTerm = 0"}},
+		tests:        []testName{nameSimulationTest("TestUnreadableState_IsRepairedFromASourceThatLacksTheCommitIndex")},
+	},
+	{
+		name:         "repair_source_ignores_the_term",
+		replacements: []replacement{{"internal/shard/tail.go", "GetTerm() == term", "GetTerm() != 0"}},
+		tests:        []testName{{"internal/shard", "TestExportCommittedTail_EqualsTheStateAfterTheCommit"}},
+	},
+	{
+		name:         "repair_source_exports_uncommitted_entries",
+		replacements: []replacement{{"internal/shard/tail.go", "s.GetUnappliedEntries()[:index-s.GetAppliedIndex()]", "s.GetUnappliedEntries()"}},
+		tests:        []testName{{"internal/shard", "TestExportCommittedTail_EqualsTheStateAfterTheCommit"}},
+	},
+	{
 		name:         "lost_store_not_fenced",
 		replacements: []replacement{{"proto/onelog/node/v1/topology.go", "slices.Contains(x.LostStoreIds, storeID)", "slices.Contains(x.LostStoreIds, 0)"}},
 		tests:        []testName{{"internal/backup", "TestRecover_FencesLostNodesThatReachOneSurvivor"}},

@@ -3287,7 +3287,9 @@ type Repair struct {
 	// The source may omit the engine keys up to this one.
 	LastKey []byte `protobuf:"bytes,1,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// A damaged source sends its records up to the damage. Otherwise it refuses. Both end with DATA_LOSS.
-	AllowsDamage  bool `protobuf:"varint,2,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
+	AllowsDamage bool `protobuf:"varint,2,opt,name=allows_damage,json=allowsDamage,proto3" json:"allows_damage,omitempty"`
+	// The term of the caller's committed entry at the index, or 0. A source that has this entry need not have applied it.
+	CommittedTerm uint64 `protobuf:"varint,3,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3334,6 +3336,13 @@ func (x *Repair) GetAllowsDamage() bool {
 		return x.AllowsDamage
 	}
 	return false
+}
+
+func (x *Repair) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
 }
 
 // RepairPage describes consecutive engine keys of a replica that may be damaged.
@@ -4125,10 +4134,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12.\n" +
-	"\x06repair\x18\x05 \x01(\v2\x16.onelog.node.v1.RepairR\x06repair\"H\n" +
+	"\x06repair\x18\x05 \x01(\v2\x16.onelog.node.v1.RepairR\x06repair\"o\n" +
 	"\x06Repair\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
-	"\rallows_damage\x18\x02 \x01(\bR\fallowsDamage\"\xbf\x03\n" +
+	"\rallows_damage\x18\x02 \x01(\bR\fallowsDamage\x12%\n" +
+	"\x0ecommitted_term\x18\x03 \x01(\x04R\rcommittedTerm\"\xbf\x03\n" +
 	"\n" +
 	"RepairPage\x122\n" +
 	"\x05state\x18\x01 \x01(\v2\x1c.onelog.node.v1.AppliedStateR\x05state\x12:\n" +

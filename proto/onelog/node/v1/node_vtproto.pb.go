@@ -959,6 +959,7 @@ func (m *Repair) CloneVT() *Repair {
 	}
 	r := new(Repair)
 	r.AllowsDamage = m.AllowsDamage
+	r.CommittedTerm = m.CommittedTerm
 	if rhs := m.LastKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2627,6 +2628,9 @@ func (this *Repair) EqualVT(that *Repair) bool {
 		return false
 	}
 	if this.AllowsDamage != that.AllowsDamage {
+		return false
+	}
+	if this.CommittedTerm != that.CommittedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5688,6 +5692,11 @@ func (m *Repair) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedTerm))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.AllowsDamage {
 		i--
 		if m.AllowsDamage {
@@ -7236,6 +7245,9 @@ func (m *Repair) SizeVT() (n int) {
 	}
 	if m.AllowsDamage {
 		n += 2
+	}
+	if m.CommittedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14478,6 +14490,25 @@ func (m *Repair) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowsDamage = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedTerm", wireType)
+			}
+			m.CommittedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22598,6 +22629,25 @@ func (m *Repair) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowsDamage = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedTerm", wireType)
+			}
+			m.CommittedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
