@@ -17,6 +17,4 @@ The check's script ends with the counter 1.
 ## What remains
 
 The wrong deadline looks right to the shard for the grace period and 20 s before it passes. An attempt that arrives then applies again if the result has expired, which needs a retention below the step.
-`test/repro/step_back_without_rewind_applies_twice.py` shows it with a step of 75 s.
-
-Not tried: the Go client could send a call that is older than its grace period as [undated](calls-dated-by-a-wall-clock.md), and so take a deadline from the shard's time. That would leave only attempts that are held after they were sent.
+The script showed that with a step of 75 s. It passes since attempts carry [their age](call-age.md), which also names the remaining cases.
