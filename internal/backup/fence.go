@@ -29,6 +29,19 @@ func listLostStores(survey *cluster.Survey, lostNodeIDs []uint32) (storeIDs []ui
 	return storeIDs
 }
 
+// listDiscardedStores returns the lost stores that are running as damaged. It omits those of
+// an earlier recovery, so that a repeated command does not erase a store that has been kept.
+func (r *Recovery) listDiscardedStores() (storeIDs []uint64) {
+	for _, descriptor := range r.survey.Topology.Nodes {
+		status := r.survey.Statuses[descriptor.Id]
+		if status.GetState() == nodev1.NodeStatus_STATE_DAMAGED && planner.CheckReplacement(descriptor, status) == nil &&
+			!slices.Contains(r.survey.Topology.LostStoreIds, descriptor.StoreId) {
+			storeIDs = append(storeIDs, descriptor.StoreId)
+		}
+	}
+	return storeIDs
+}
+
 // detectSupersededPlan reports whether the metadata group has regained its majority beside the
 // fence of an interrupted recovery. Its controller does nothing until the group is replaced.
 func detectSupersededPlan(ctx context.Context, client *cluster.Client, survey *cluster.Survey) (bool, error) {
@@ -57,7 +70,9 @@ func (r *Recovery) listNewPlacements() map[uint32]*nodev1.Placement {
 // A lost store that returns asks the nodes for their topology, and stops.
 func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) error {
 	topology := r.survey.Topology.CloneVT()
+	discardedIDs := r.listDiscardedStores()
 	cluster.AddLostStores(topology, r.lostStoreIDs)
+	cluster.AddDiscardedStores(topology, discardedIDs)
 	newRequest := func(descriptor *nodev1.NodeDescriptor) *nodev1.SetRecoveryTopologyRequest {
 		return &nodev1.SetRecoveryTopologyRequest{Condition: r.newCondition(descriptor.Id, r.Shards...), Topology: topology}
 	}
@@ -77,7 +92,9 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		}
 	} else if len(r.lostStoreIDs)+len(placements) > 0 {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: r.lostStoreIDs, RecoveryId: r.recoveryID, Placements: placements, MinTopologyVersion: version})
+			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{
+				StoreIds: r.lostStoreIDs, DiscardedStoreIds: discardedIDs, RecoveryId: r.recoveryID, Placements: placements, MinTopologyVersion: version,
+			})
 		})
 		if err != nil {
 			return err

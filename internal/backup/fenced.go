@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,9 +24,16 @@ type recoverySurvey struct {
 }
 
 // takeRecoverySurvey also polls the nodes that only the fenced stores know. They may have joined since the fence was planned.
+// It polls the addresses of removed lost nodes too.
 func takeRecoverySurvey(ctx context.Context, client *cluster.Client) (*recoverySurvey, error) {
 	survey := newRecoverySurvey(client.TakeCompleteSurvey(ctx))
 	var unlisted []*nodev1.NodeDescriptor
+	addIfUnlisted := func(descriptor *nodev1.NodeDescriptor) {
+		hasAddress := func(other *nodev1.NodeDescriptor) bool { return other.ClientAddress == descriptor.ClientAddress }
+		if !slices.ContainsFunc(survey.Topology.Nodes, hasAddress) && !slices.ContainsFunc(unlisted, hasAddress) {
+			unlisted = append(unlisted, descriptor)
+		}
+	}
 	for _, descriptor := range survey.Topology.Nodes {
 		status := survey.Statuses[descriptor.Id]
 		if status.GetIsFenced() && status.TopologyVersion > survey.Topology.Version {
@@ -35,11 +43,11 @@ func takeRecoverySurvey(ctx context.Context, client *cluster.Client) (*recoveryS
 			return nil, fmt.Errorf("node %d has a fenced store, which may have the most recent logs, and %w", descriptor.Id, errNodeStarting)
 		}
 		for _, former := range status.GetFormerNodes() {
-			hasAddress := func(other *nodev1.NodeDescriptor) bool { return other.ClientAddress == former.ClientAddress }
-			if !slices.ContainsFunc(survey.Topology.Nodes, hasAddress) && !slices.ContainsFunc(unlisted, hasAddress) {
-				unlisted = append(unlisted, former)
-			}
+			addIfUnlisted(former)
 		}
+	}
+	for _, address := range survey.Topology.LostAddresses {
+		addIfUnlisted(&nodev1.NodeDescriptor{ClientAddress: address})
 	}
 	statuses, failures := make([]*nodev1.NodeStatus, len(unlisted)), make([]error, len(unlisted))
 	_ = cluster.RunAll(len(unlisted), func(index int) error {
@@ -52,8 +60,9 @@ func takeRecoverySurvey(ctx context.Context, client *cluster.Client) (*recoveryS
 			failures[index] = errNodeStarting
 		}
 		if failures[index] == nil && status.ClusterId == survey.Topology.ClusterId {
+			descriptor.Id = cmp.Or(descriptor.Id, status.Node.GetId())
 			survey.addStore(descriptor, status)
-		} else if failures[index] != nil && planner.FindNode(survey.Topology, descriptor.Id) == nil {
+		} else if failures[index] != nil && descriptor.Id != 0 && planner.FindNode(survey.Topology, descriptor.Id) == nil {
 			survey.Failures[descriptor.Id] = failures[index]
 		}
 	}

@@ -101,3 +101,13 @@ func TestPlanFromSurvey_FencesOrWaitsForEveryStoreThatIsNotRunning(t *testing.T)
 		})
 	}
 }
+
+func TestListDiscardedStores_OmitsUnseenStoresAndThoseOfAnEarlierRecovery(t *testing.T) {
+	topology := &nodev1.Topology{
+		Nodes:        []*nodev1.NodeDescriptor{{Id: 1, StoreId: 1}, {Id: 2, StoreId: 2}, {Id: 3, StoreId: 3, Location: "volume"}, {Id: 4, StoreId: 4}},
+		LostStoreIds: []uint64{2},
+	}
+	damaged := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_DAMAGED}
+	survey := &cluster.Survey{Topology: topology, Statuses: map[uint32]*nodev1.NodeStatus{1: damaged, 2: damaged, 3: damaged}}
+	require.Equal(t, []uint64{1}, (&Recovery{survey: &recoverySurvey{Survey: survey}}).listDiscardedStores())
+}

@@ -274,9 +274,12 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
-	if err := cmp.Or(s.checkReplacement(descriptor), planner.CheckFencedWrites(reported, s.findMembership)); err != nil {
-		node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
-	} else if s.hasUnrecordedLocation(descriptor) {
+	for _, err := range []error{s.checkReplacement(descriptor), planner.CheckFencedWrites(s.Topology, descriptor, reported, s.findMembership)} {
+		if err != nil {
+			node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
+		}
+	}
+	if s.hasUnrecordedLocation(descriptor) {
 		node.Problem = cmp.Or(node.Problem, "the controller has not recorded the new location of the data directory yet")
 	}
 	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason

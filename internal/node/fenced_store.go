@@ -33,10 +33,21 @@ func (n *Node) storeFence(fence *nodev1.Topology) error {
 	return errors.Join(formerError, n.directory.writeTopology(fence))
 }
 
+// excludeOwnStore returns a copy of own that fences storeID. The version stays, so that no node takes it for a newer topology.
+func excludeOwnStore(own *nodev1.Topology, storeID uint64) *nodev1.Topology {
+	fence := own.CloneVT()
+	fence.LostStoreIds = append(fence.LostStoreIds, storeID)
+	return fence
+}
+
 // openFencedStore returns nil unless the store of a damaged node is fenced and can be read.
-func (n *Node) openFencedStore(identity *nodev1.Identity) *fencedStore {
-	if !n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId) {
-		return nil
+func (n *Node) openFencedStore(identity *nodev1.Identity, problem string) *fencedStore {
+	if topology := n.LoadTopology(); !topology.FencesStore(identity.NodeId, identity.StoreId) {
+		if topology == nil || !nodev1.IsLostStoreProblem(problem) {
+			return nil
+		}
+		// An earlier release records the problem, but stores no fence.
+		n.topology.Store(excludeOwnStore(topology, identity.StoreId))
 	}
 	former := &nodev1.Topology{}
 	if err := n.directory.readMessage(formerNodesName, former); err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -134,9 +134,7 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 		return nil
 	}
 	if followsOtherRecovery(previous, topology) && !topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
-		// The version stays, so that no node takes this copy for the newer topology.
-		topology = previous.CloneVT()
-		topology.LostStoreIds = append(topology.LostStoreIds, s.identity.StoreId)
+		topology = excludeOwnStore(previous, s.identity.StoreId)
 	}
 	if err := topology.CheckStoreIsCurrent(s.identity.NodeId, s.identity.StoreId); err != nil {
 		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {

@@ -142,7 +142,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 				n.config.Logger.Error("cannot record the damage", "error", markError)
 			}
 		}
-		fenced := n.openFencedStore(identity)
+		fenced := n.openFencedStore(identity, err.Error())
 		defer fenced.close()
 		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: err.Error(), fenced: fenced})
 	case err != nil || ctx.Err() != nil:

@@ -109,6 +109,16 @@ var recoveryMutations = []mutation{
 		tests:        []testName{{"internal/storage/engine", "TestOpen_ReplacesAnUnreadableCopyOnlyOfAnIntactManifest"}},
 	},
 	{
+		name:         "unreadable_lost_store_erased",
+		replacements: []replacement{{"internal/cluster/planner/history.go", " || isUnreadableLostStore(topology, descriptor, status)", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_KeepsLostStoresThatReturnUnreadable/control")},
+	},
+	{
+		name:         "lost_store_without_identity_adopted",
+		replacements: []replacement{{"internal/cluster/planner/store.go", "isUnreadableLostStore(p.plan.Topology, next, node.status)", "false"}},
+		tests:        []testName{nameSimulationTest("TestRecover_KeepsLostStoresThatReturnUnreadable/identity")},
+	},
+	{
 		name:         "replaced_voters_keep_a_majority",
 		replacements: []replacement{{"internal/backup/history.go", "[:len(nodeIDs)/2+1]", ""}},
 		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},

@@ -67,7 +67,7 @@ func (p *Planner) canEraseStore(node *nodeState) bool {
 }
 
 func (p *Planner) mayHaveUniqueWrites(node *nodeState) bool {
-	return CheckFencedWrites(node.status, func(shardID uint32) *nodev1.Membership {
+	return CheckFencedWrites(p.plan.Topology, node.descriptor, node.status, func(shardID uint32) *nodev1.Membership {
 		if int(shardID) >= len(p.shards) {
 			return nil
 		}

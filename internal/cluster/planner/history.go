@@ -89,12 +89,26 @@ func (s *shardState) hasTwoHistories() bool {
 	})
 }
 
+// isUnreadableLostStore reports whether status, which may be nil, comes from a store that does not open, and that
+// a recovery has declared lost without seeing it. Such a store never learns of the fence, and may have lost its ID.
+func isUnreadableLostStore(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
+	if status.GetState() != nodev1.NodeStatus_STATE_DAMAGED || status.IsFenced {
+		return false
+	}
+	for _, storeID := range []uint64{status.GetNode().GetStoreId(), descriptor.GetStoreId()} {
+		if slices.Contains(topology.GetLostStoreIds(), storeID) {
+			return !slices.Contains(topology.DiscardedStoreIds, storeID)
+		}
+	}
+	return false
+}
+
 // CheckFencedWrites returns an error if status, which lists its replicas, comes from a fenced
 // store that may have writes which the shards lack. getMembership may return nil.
-func CheckFencedWrites(status *nodev1.NodeStatus, getMembership func(shardID uint32) *nodev1.Membership) error {
+func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus, getMembership func(shardID uint32) *nodev1.Membership) error {
 	const instruction = "To rebuild the node, move its data directory aside and start it empty"
 	if !status.GetIsFenced() {
-		if status.IsStoppedByFence() {
+		if status.IsStoppedByFence() || isUnreadableLostStore(topology, descriptor, status) {
 			return fmt.Errorf("the store is kept, because it cannot be read and may have writes that the cluster lacks. %s", instruction)
 		}
 		return nil

@@ -35,13 +35,28 @@ func TestCheckFencedWrites_PassesOnlyIfTheShardHasEveryWrite(t *testing.T) {
 			ShardId: 1, Membership: &nodev1.Membership{Version: position.membershipVersion}, LastTerm: position.term, LastIndex: position.index,
 			LastWriteTerm: position.lastWriteTerm, LastWriteIndex: position.lastWriteIndex,
 		}}}
-		require.Equal(t, test.isKept, CheckFencedWrites(status, func(uint32) *nodev1.Membership { return recovered }) != nil, name)
+		require.Equal(t, test.isKept, CheckFencedWrites(nil, nil, status, func(uint32) *nodev1.Membership { return recovered }) != nil, name)
 	}
 }
 
 func TestCheckFencedWrites_KeepsALostStoreThatCannotBeRead(t *testing.T) {
 	status := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_DAMAGED, Problem: "checksum mismatch"}
-	require.NoError(t, CheckFencedWrites(status, nil))
+	require.NoError(t, CheckFencedWrites(nil, nil, status, nil))
 	status.Problem = (&nodev1.Topology{LostStoreIds: []uint64{1}}).CheckStoreIsCurrent(1, 1).Error()
-	require.ErrorContains(t, CheckFencedWrites(status, nil), "cannot be read")
+	require.ErrorContains(t, CheckFencedWrites(nil, nil, status, nil), "cannot be read")
+}
+
+func TestCheckFencedWrites_KeepsALostStoreThatHasNotLearnedOfTheFenceUnlessItIsDiscarded(t *testing.T) {
+	const keptID, discardedID, otherID = 1, 2, 3
+	topology := &nodev1.Topology{LostStoreIds: []uint64{keptID, discardedID}, DiscardedStoreIds: []uint64{discardedID}}
+	for _, test := range []struct {
+		registeredID, reportedID uint64
+		isKept                   bool
+	}{
+		{keptID, keptID, true}, {keptID, otherID, true}, {otherID, keptID, true},
+		{discardedID, discardedID, false}, {discardedID, otherID, false}, {otherID, otherID, false},
+	} {
+		status := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_DAMAGED, Node: &nodev1.NodeDescriptor{StoreId: test.reportedID}}
+		require.Equal(t, test.isKept, CheckFencedWrites(topology, &nodev1.NodeDescriptor{StoreId: test.registeredID}, status, nil) != nil, "%+v", test)
+	}
 }

@@ -55,6 +55,9 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor, now t
 	}
 	switch {
 	case reported.StoreId == next.StoreId:
+	case isUnreadableLostStore(p.plan.Topology, next, node.status):
+		// The descriptor's store ID may be the only evidence that the directory is that of a lost store.
+		return
 	case format.GetVersion(p.plan.Topology) < formerStoreFormatVersion:
 		next.StoreId = reported.StoreId
 	case !isNewStore && p.isRemovedEverywhere(next.Id, reported.StoreId):

@@ -409,8 +409,10 @@ type FenceStoresRequest struct {
 	Placements map[uint32]*v1.Placement `protobuf:"bytes,3,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The new topology has at least this version.
 	MinTopologyVersion uint64 `protobuf:"varint,4,opt,name=min_topology_version,json=minTopologyVersion,proto3" json:"min_topology_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Added to Topology.discarded_store_ids.
+	DiscardedStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=discarded_store_ids,json=discardedStoreIds,proto3" json:"discarded_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FenceStoresRequest) Reset() {
@@ -469,6 +471,13 @@ func (x *FenceStoresRequest) GetMinTopologyVersion() uint64 {
 		return x.MinTopologyVersion
 	}
 	return 0
+}
+
+func (x *FenceStoresRequest) GetDiscardedStoreIds() []uint64 {
+	if x != nil {
+		return x.DiscardedStoreIds
+	}
+	return nil
 }
 
 type SetReplicaCountRequest struct {
@@ -656,7 +665,7 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12)\n" +
-	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"\xb3\x02\n" +
+	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"\xe3\x02\n" +
 	"\x12FenceStoresRequest\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12\x1f\n" +
 	"\vrecovery_id\x18\x02 \x01(\x04R\n" +
@@ -664,7 +673,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\x03 \x03(\v23.onelog.admin.v1.FenceStoresRequest.PlacementsEntryR\n" +
 	"placements\x120\n" +
-	"\x14min_topology_version\x18\x04 \x01(\x04R\x12minTopologyVersion\x1aX\n" +
+	"\x14min_topology_version\x18\x04 \x01(\x04R\x12minTopologyVersion\x12.\n" +
+	"\x13discarded_store_ids\x18\x05 \x03(\x06R\x11discardedStoreIds\x1aX\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\"=\n" +

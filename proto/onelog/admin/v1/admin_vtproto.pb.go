@@ -217,6 +217,11 @@ func (m *FenceStoresRequest) CloneVT() *FenceStoresRequest {
 		}
 		r.Placements = tmpContainer
 	}
+	if rhs := m.DiscardedStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DiscardedStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -562,6 +567,15 @@ func (this *FenceStoresRequest) EqualVT(that *FenceStoresRequest) bool {
 	}
 	if this.MinTopologyVersion != that.MinTopologyVersion {
 		return false
+	}
+	if len(this.DiscardedStoreIds) != len(that.DiscardedStoreIds) {
+		return false
+	}
+	for i, vx := range this.DiscardedStoreIds {
+		vy := that.DiscardedStoreIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1084,6 +1098,15 @@ func (m *FenceStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DiscardedStoreIds) > 0 {
+		for iNdEx := len(m.DiscardedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscardedStoreIds)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.MinTopologyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTopologyVersion))
 		i--
@@ -1463,6 +1486,9 @@ func (m *FenceStoresRequest) SizeVT() (n int) {
 	}
 	if m.MinTopologyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTopologyVersion))
+	}
+	if len(m.DiscardedStoreIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DiscardedStoreIds)*8)) + len(m.DiscardedStoreIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2827,6 +2853,58 @@ func (m *FenceStoresRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
+					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4472,6 +4550,58 @@ func (m *FenceStoresRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
+					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -577,8 +577,10 @@ type Topology struct {
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
 	// The client addresses that the nodes of lost_store_ids had. They outlive the nodes' removal.
 	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lost_store_ids that were running as damaged when they were declared lost. Any other is kept while it cannot be read.
+	DiscardedStoreIds []uint64 `protobuf:"fixed64,62,rep,packed,name=discarded_store_ids,json=discardedStoreIds,proto3" json:"discarded_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -698,6 +700,13 @@ func (x *Topology) GetValidReplicas() []*ValidReplicas {
 func (x *Topology) GetLostAddresses() []string {
 	if x != nil {
 		return x.LostAddresses
+	}
+	return nil
+}
+
+func (x *Topology) GetDiscardedStoreIds() []uint64 {
+	if x != nil {
+		return x.DiscardedStoreIds
 	}
 	return nil
 }
@@ -3851,7 +3860,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xc1\x04\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xf1\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -3868,7 +3877,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
-	"\x0elost_addresses\x18< \x03(\tR\rlostAddressesJ\x04\b=\x10>\"\x87\x01\n" +
+	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\x12.\n" +
+	"\x13discarded_store_ids\x18> \x03(\x06R\x11discardedStoreIdsJ\x04\b=\x10>\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +

@@ -180,6 +180,11 @@ func (m *Topology) CloneVT() *Topology {
 		copy(tmpContainer, rhs)
 		r.LostAddresses = tmpContainer
 	}
+	if rhs := m.DiscardedStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DiscardedStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1416,6 +1421,15 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	}
 	for i, vx := range this.LostAddresses {
 		vy := that.LostAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DiscardedStoreIds) != len(that.DiscardedStoreIds) {
+		return false
+	}
+	for i, vx := range this.DiscardedStoreIds {
+		vy := that.DiscardedStoreIds[i]
 		if vx != vy {
 			return false
 		}
@@ -3231,6 +3245,17 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DiscardedStoreIds) > 0 {
+		for iNdEx := len(m.DiscardedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscardedStoreIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.LostAddresses) > 0 {
 		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -6325,6 +6350,9 @@ func (m *Topology) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.DiscardedStoreIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DiscardedStoreIds)*8)) + len(m.DiscardedStoreIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8682,6 +8710,58 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 62:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
+					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16798,6 +16878,58 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, stringValue)
 			iNdEx = postIndex
+		case 62:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
+					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

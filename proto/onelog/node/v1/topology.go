@@ -11,8 +11,11 @@ const lostStoreProblem = "was declared lost by a recovery"
 
 // IsStoppedByFence reports whether the node's store ran until a recovery excluded it, whether or not it can be read now.
 func (x *NodeStatus) IsStoppedByFence() bool {
-	return x.GetState() == NodeStatus_STATE_DAMAGED && strings.Contains(x.Problem, lostStoreProblem)
+	return x.GetState() == NodeStatus_STATE_DAMAGED && IsLostStoreProblem(x.Problem)
 }
+
+// IsLostStoreProblem reports whether the problem of a damaged store is that a recovery has excluded it.
+func IsLostStoreProblem(problem string) bool { return strings.Contains(problem, lostStoreProblem) }
 
 // FindValidReplicas returns a shard's entry in ValidReplicas, or nil.
 func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
