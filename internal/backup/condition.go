@@ -26,9 +26,7 @@ var errEarlierRelease = errors.New("the node runs an earlier release, with which
 // checkReleases refuses a survivor that reports no last write. Its release would not stop for a later recovery that omits it.
 func (r *Recovery) checkReleases() error {
 	for _, descriptor := range r.listServingNodes() {
-		if slices.ContainsFunc(r.survey.Statuses[descriptor.Id].Replicas, func(replica *nodev1.ReplicaStatus) bool {
-			return replica.AppliedIndex > 0 && replica.LastWriteIndex == 0
-		}) {
+		if r.survey.Statuses[descriptor.Id].OmitsLastWrites() {
 			return retry.MarkPermanent(fmt.Errorf("node %d: %w", descriptor.Id, errEarlierRelease))
 		}
 	}

@@ -111,3 +111,23 @@ func TestListDiscardedStores_OmitsUnseenStoresAndThoseOfAnEarlierRecovery(t *tes
 	survey := &cluster.Survey{Topology: topology, Statuses: map[uint32]*nodev1.NodeStatus{1: damaged, 2: damaged, 3: damaged}}
 	require.Equal(t, []uint64{1}, (&Recovery{survey: &recoverySurvey{Survey: survey}}).listDiscardedStores())
 }
+
+func TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard(t *testing.T) {
+	topology := &nodev1.Topology{FormatVersion: fenceFormatVersion, Shards: []*nodev1.Placement{{NodeIds: []uint32{1}}, {NodeIds: []uint32{1, 2, 3}}}}
+	statuses := make(map[uint32]*nodev1.NodeStatus)
+	for _, nodeID := range topology.Shards[1].NodeIds {
+		descriptor, replica := &nodev1.NodeDescriptor{Id: nodeID, StoreId: uint64(nodeID)}, newHistoryReplica(nodeID, 0, 2, 10, 1, 2, 3)
+		topology.Nodes, replica.Damage = append(topology.Nodes, descriptor), "table"
+		statuses[nodeID] = &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_ACTIVE, Node: descriptor, Replicas: []*nodev1.ReplicaStatus{replica}}
+	}
+	delete(statuses, 3)
+	planRecovery := func(discardsDamaged bool) error {
+		survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)})
+		_, err := planFromSurvey(t.Context(), survey, RecoveryOptions{LostNodeIDs: []uint32{3}, DiscardsDamaged: discardsDamaged}, false, nil)
+		return err
+	}
+	require.ErrorContains(t, planRecovery(false), "node 3 cannot repair")
+	require.NoError(t, planRecovery(true))
+	statuses[2].Replicas[0].Damage = ""
+	require.NoError(t, planRecovery(false))
+}

@@ -244,6 +244,9 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 	if err := checkFenceIsComplete(survey, lostNodeIDs); err != nil {
 		return nil, err
 	}
+	if err := recovery.checkRepairSources(lostNodeIDs); err != nil && !options.DiscardsDamaged {
+		return nil, err
+	}
 	if len(lostNodeIDs) > 0 && format.GetVersion(survey.Topology) < fenceFormatVersion && !options.AcceptsUnfencedNodes {
 		return nil, errReleaseIgnoresFence
 	}
@@ -342,6 +345,22 @@ func checkFenceIsComplete(survey *cluster.Survey, lostNodeIDs []uint32) error {
 		failures = append(failures, checkNodeIsRunningOrLost(survey, descriptor.Id, lostNodeIDs))
 	}
 	return errors.Join(failures...)
+}
+
+// checkRepairSources refuses to fence a voter that may have the last readable records of a shard that keeps its majority.
+func (r *Recovery) checkRepairSources(lostNodeIDs []uint32) error {
+	for index, report := range r.survey.Shards {
+		if shardID := uint32(index); shardID == keyspace.MetadataShard || !report.HasOnlyDamagedVoters() || !hasRunningMajority(r.survey.Survey, shardID) {
+			continue
+		}
+		for _, member := range report.Membership.Members {
+			if slices.Contains(lostNodeIDs, member.NodeId) && !slices.Contains(r.survey.Topology.LostStoreIds, member.StoreId) {
+				return fmt.Errorf("every running voter of shard %d is damaged, and node %d cannot repair them once it is declared lost; "+
+					"nothing was changed: start that node, or add --discard-damaged", index, member.NodeId)
+			}
+		}
+	}
+	return nil
 }
 
 // checkNodeIsRunningOrLost returns errNodeNotRunning if the node's store could return, and is not named as lost.

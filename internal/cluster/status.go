@@ -274,7 +274,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
-	for _, err := range []error{s.checkReplacement(descriptor), planner.CheckFencedWrites(s.Topology, descriptor, reported, s.findMembership)} {
+	for _, err := range []error{s.checkReplacement(descriptor), planner.CheckFencedWrites(s.Topology, descriptor, reported, s.getShardReport)} {
 		if err != nil {
 			node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
 		}
@@ -294,11 +294,11 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	return node
 }
 
-func (s *Survey) findMembership(shardID uint32) *nodev1.Membership {
+func (s *Survey) getShardReport(shardID uint32) planner.ShardReport {
 	if int(shardID) >= len(s.Shards) {
-		return nil
+		return planner.ShardReport{}
 	}
-	return s.Shards[shardID].Membership
+	return s.Shards[shardID]
 }
 
 // summarizeShard also adds the shard's leader and lag to nodes.

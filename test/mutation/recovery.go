@@ -119,6 +119,16 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_KeepsLostStoresThatReturnUnreadable/identity")},
 	},
 	{
+		name:         "last_intact_replica_erased",
+		replacements: []replacement{{"internal/cluster/planner/history.go", "report.HasOnlyDamagedVoters()", "false"}},
+		tests:        []testName{namePlannerTest("TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease")},
+	},
+	{
+		name:         "lost_node_of_earlier_release_rebuilt",
+		replacements: []replacement{{"internal/cluster/planner/history.go", "status.OmitsLastWrites()", "false"}},
+		tests:        []testName{namePlannerTest("TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease")},
+	},
+	{
 		name:         "replaced_voters_keep_a_majority",
 		replacements: []replacement{{"internal/backup/history.go", "[:len(nodeIDs)/2+1]", ""}},
 		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},

@@ -67,10 +67,10 @@ func (p *Planner) canEraseStore(node *nodeState) bool {
 }
 
 func (p *Planner) mayHaveUniqueWrites(node *nodeState) bool {
-	return CheckFencedWrites(p.plan.Topology, node.descriptor, node.status, func(shardID uint32) *nodev1.Membership {
+	return CheckFencedWrites(p.plan.Topology, node.descriptor, node.status, func(shardID uint32) ShardReport {
 		if int(shardID) >= len(p.shards) {
-			return nil
+			return ShardReport{}
 		}
-		return p.shards[shardID].membership
+		return ShardReport{Membership: p.shards[shardID].membership, Replicas: p.shards[shardID].report.Replicas}
 	}) != nil
 }

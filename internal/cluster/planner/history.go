@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -104,8 +105,8 @@ func isUnreadableLostStore(topology *nodev1.Topology, descriptor *nodev1.NodeDes
 }
 
 // CheckFencedWrites returns an error if status, which lists its replicas, comes from a fenced
-// store that may have writes which the shards lack. getMembership may return nil.
-func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus, getMembership func(shardID uint32) *nodev1.Membership) error {
+// store that may have writes which the shards lack or cannot read. getReport returns an empty report for an unknown shard.
+func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus, getReport func(shardID uint32) ShardReport) error {
 	const instruction = "To rebuild the node, move its data directory aside and start it empty"
 	if !status.GetIsFenced() {
 		if status.IsStoppedByFence() || isUnreadableLostStore(topology, descriptor, status) {
@@ -115,11 +116,18 @@ func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescrip
 	}
 	var shardIDs []uint32
 	for _, replica := range status.Replicas {
-		membership, version := getMembership(replica.ShardId), getHistoryVersion(replica)
+		report := getReport(replica.ShardId)
+		if replica.ShardId != keyspace.MetadataShard && report.HasOnlyDamagedVoters() {
+			return fmt.Errorf("the store is kept, because every running voter of shard %d is damaged. %s", replica.ShardId, instruction)
+		}
+		membership, version := report.Membership, getHistoryVersion(replica)
 		isForked := IsSuperseded(version, membership.GetVersion()) || IsSuperseded(membership.GetVersion(), version)
 		if replica.ShardId != keyspace.MetadataShard && replica.LastIndex > 0 && isForked && GetHistoryPosition(replica).MayHaveWritesBeyond(membership.GetOrigin()) {
 			shardIDs = append(shardIDs, replica.ShardId)
 		}
+	}
+	if status.OmitsLastWrites() {
+		return errors.New("the store is kept until the node is upgraded, because the controller of its release would erase the other lost stores")
 	}
 	if len(shardIDs) == 0 {
 		return nil

@@ -35,7 +35,7 @@ func TestCheckFencedWrites_PassesOnlyIfTheShardHasEveryWrite(t *testing.T) {
 			ShardId: 1, Membership: &nodev1.Membership{Version: position.membershipVersion}, LastTerm: position.term, LastIndex: position.index,
 			LastWriteTerm: position.lastWriteTerm, LastWriteIndex: position.lastWriteIndex,
 		}}}
-		require.Equal(t, test.isKept, CheckFencedWrites(nil, nil, status, func(uint32) *nodev1.Membership { return recovered }) != nil, name)
+		require.Equal(t, test.isKept, CheckFencedWrites(nil, nil, status, func(uint32) ShardReport { return ShardReport{Membership: recovered} }) != nil, name)
 	}
 }
 
@@ -59,4 +59,19 @@ func TestCheckFencedWrites_KeepsALostStoreThatHasNotLearnedOfTheFenceUnlessItIsD
 		status := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_DAMAGED, Node: &nodev1.NodeDescriptor{StoreId: test.reportedID}}
 		require.Equal(t, test.isKept, CheckFencedWrites(topology, &nodev1.NodeDescriptor{StoreId: test.registeredID}, status, nil) != nil, "%+v", test)
 	}
+}
+
+func TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease(t *testing.T) {
+	membership := &nodev1.Membership{Version: 1, Members: []*nodev1.Member{{ReplicaId: 1, NodeId: 1}, {ReplicaId: 2, NodeId: 2}, {ReplicaId: 3, NodeId: 3, Learner: true}}}
+	report := ShardReport{Membership: membership, Replicas: []Replica{
+		{1, &nodev1.ReplicaStatus{ReplicaId: 1, Damage: "table"}}, {2, &nodev1.ReplicaStatus{ReplicaId: 2}}, {3, &nodev1.ReplicaStatus{ReplicaId: 3}},
+	}}
+	fenced := &nodev1.ReplicaStatus{ShardId: 1, Membership: membership, LastIndex: 5, AppliedIndex: 5}
+	status := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_DAMAGED, IsFenced: true, Replicas: []*nodev1.ReplicaStatus{fenced}}
+	getReport := func(uint32) ShardReport { return report }
+	require.ErrorContains(t, CheckFencedWrites(nil, nil, status, getReport), "until the node is upgraded")
+	fenced.LastWriteIndex = 5
+	require.NoError(t, CheckFencedWrites(nil, nil, status, getReport))
+	report.Replicas[1].Status.Damage = "table"
+	require.ErrorContains(t, CheckFencedWrites(nil, nil, status, getReport), "every running voter of shard 1 is damaged")
 }

@@ -69,6 +69,19 @@ func (r *ShardReport) HasConfirmedLeader() bool {
 	})
 }
 
+// HasOnlyDamagedVoters reports whether some voter has reported, and none that has is intact.
+func (r *ShardReport) HasOnlyDamagedVoters() bool {
+	hasReport := false
+	for _, member := range r.Membership.GetMembers() {
+		if replica := r.FindReplica(member); replica != nil && !member.Learner {
+			if hasReport = true; replica.Damage == "" {
+				return false
+			}
+		}
+	}
+	return hasReport
+}
+
 // HasMajority reports whether more than half of the voters satisfy predicate.
 func HasMajority(membership *nodev1.Membership, predicate func(*nodev1.Member) bool) bool {
 	voterCount, matchCount := 0, 0

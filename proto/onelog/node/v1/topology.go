@@ -17,6 +17,11 @@ func (x *NodeStatus) IsStoppedByFence() bool {
 // IsLostStoreProblem reports whether the problem of a damaged store is that a recovery has excluded it.
 func IsLostStoreProblem(problem string) bool { return strings.Contains(problem, lostStoreProblem) }
 
+// OmitsLastWrites reports whether the replicas show a release that does not compare the writes of fenced stores.
+func (x *NodeStatus) OmitsLastWrites() bool {
+	return slices.ContainsFunc(x.GetReplicas(), func(replica *ReplicaStatus) bool { return replica.AppliedIndex > 0 && replica.LastWriteIndex == 0 })
+}
+
 // FindValidReplicas returns a shard's entry in ValidReplicas, or nil.
 func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
 	if int(shardID) >= len(x.GetValidReplicas()) {
