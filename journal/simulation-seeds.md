@@ -119,3 +119,13 @@ The engine's test of every failing operation had missed it, because its cache he
 
 The error cannot be returned through Pebble, and a comparison afterwards would come after the MANIFEST is durable. So a failed read or checksum of a table that is being divided now fails the engine, which discards every later change of the MANIFEST.
 With that, seeds 60001 to 70000 fail only through the excess of `replay_bytes`, in those four and in 65254.
+
+## Torn frames beside a lost store
+
+In seeds 260157, 401088 and 403370, the metadata group had no leader after the faults. All three are the [known issue of torn frames](damaged-last-frame.md#what-cannot-be-fixed), whose expected failure is `torn_frames_block_majority`.
+A power loss tore the last frame on two or three voters while another had lost its store. In 401088 that voter's node was empty, and in the other two a placeholder had taken its place. Each replica's wait reason named the torn logs.
+
+A possible loss counts as none only once every voter has answered, and a lost store never answers, so only `trust-disks` ends this wait. The simulation's operator runs that command only if half of the other voters are lost.
+Not counting a placeholder as silent would end two of the three waits, but was not built: the removed voter may have acknowledged an entry that only the torn frames also held.
+
+Two of about 1,000 fresh seeds failed so. The seeds are not in `fixedSeeds`, because the wait is not fixed.
