@@ -9,9 +9,16 @@ const (
 	formerSlewDivisor = 1000
 )
 
+// Voter names the store whose steady clock counts for a shard. A placeholder has the NodeID 0.
+type Voter struct {
+	NodeID  uint32
+	StoreID uint64
+}
+
 // Reading bounds another node's clock, as offsets from this node's monotonic time.
 type Reading struct {
 	NodeID               uint32
+	StoreID              uint64
 	MinOffset, MaxOffset int64
 }
 
@@ -39,15 +46,14 @@ type Bounds struct {
 	LacksMajority bool
 }
 
-// GetBounds returns the bounds on node ownID for a shard with the voters voterIDs.
-func (r *Readings) GetBounds(ownID uint32, voterIDs []uint32) Bounds {
-	var lower, upper []int64
-	readingCount := 0
-	for _, nodeID := range voterIDs {
+// listOffsets returns the sorted bounds of the voters' clocks that agree with cluster time, and the number of voters with a reading.
+func (r *Readings) listOffsets(ownID uint32, voters []Voter) (lower, upper []int64, readingCount int) {
+	for _, voter := range voters {
 		reading := Reading{MinOffset: r.steady, MaxOffset: r.steady}
-		if index := slices.IndexFunc(r.peers, func(peer Reading) bool { return peer.NodeID == nodeID }); index >= 0 {
+		// A node that has lost its store has started another steady clock.
+		if index := slices.IndexFunc(r.peers, func(peer Reading) bool { return peer.NodeID == voter.NodeID && peer.StoreID == voter.StoreID }); index >= 0 {
 			reading = r.peers[index]
-		} else if nodeID != ownID {
+		} else if voter.NodeID != ownID {
 			continue
 		}
 		// A clock that disagrees is about to follow cluster time.
@@ -56,16 +62,35 @@ func (r *Readings) GetBounds(ownID uint32, voterIDs []uint32) Bounds {
 			lower, upper = append(lower, reading.MinOffset), append(upper, max(reading.MinOffset, min(reading.MaxOffset, r.reference)))
 		}
 	}
-	quorum := len(voterIDs)/2 + 1
+	slices.Sort(lower)
+	slices.Sort(upper)
+	return lower, upper, readingCount
+}
+
+// GetBounds returns the bounds on node ownID for a shard with these voters.
+func (r *Readings) GetBounds(ownID uint32, voters []Voter) Bounds {
+	lower, upper, readingCount := r.listOffsets(ownID, voters)
+	quorum := len(voters)/2 + 1
 	bounds := Bounds{PendingSlew: r.reference - r.steady, LacksMajority: readingCount < quorum}
 	if rank := min(quorum, len(lower)); rank > 0 {
-		slices.Sort(lower)
-		slices.Sort(upper)
 		// Times are rounded down to milliseconds, so the start is rounded up.
 		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, upper[rank-1]-r.Offset+1
 	}
 	return bounds
 }
+
+// GetMaxExpiry returns the Bounds.Expiry that results if the voters without a reading return with the latest clock.
+func (r *Readings) GetMaxExpiry(ownID uint32, voters []Voter) int64 {
+	lower, _, _ := r.listOffsets(ownID, voters)
+	if len(lower) == 0 {
+		return 0
+	}
+	clockCount := len(slices.DeleteFunc(slices.Clone(voters), func(voter Voter) bool { return voter.NodeID == 0 }))
+	return lower[min(max(clockCount-(len(voters)/2+1), 0), len(lower)-1)] - r.Offset
+}
+
+// DelayExpiry lowers Expiry by delayMs, as far as it still agrees with cluster time.
+func (b *Bounds) DelayExpiry(delayMs int64) { b.Expiry = max(b.Expiry-delayMs, -MaxDeviationMs) }
 
 // GetTTLMargin returns TTLStart minus Expiry, plus the most that a slew can take from a TTL of ttlMs.
 // A wall clock can step at any later time, so the margin does not depend on a pending slew. A nil Bounds has no margin.

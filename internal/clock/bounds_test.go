@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var voterIDs = []uint32{1, 2, 3, 4, 5}
+var voters = []Voter{{NodeID: 1}, {NodeID: 2}, {NodeID: 3}, {NodeID: 4}, {NodeID: 5}}
 
 // readClocks returns the readings of node ownID, which reaches the nodes whose bits are set in mask.
 func readClocks(offsets []int64, ownID uint32, mask uint) *Readings {
@@ -30,12 +30,13 @@ func TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority(t *testing.T) {
 	offsets := []int64{8000, 7000, 0, -1500, 300, 8000, 8000}
 	var starts, expiries []int64
 	for mask := range uint(1 << len(offsets)) {
-		for _, ownID := range voterIDs {
+		for _, voter := range voters {
+			ownID := voter.NodeID
 			if mask&(1<<(ownID-1)) == 0 {
 				continue
 			}
 			readings := readClocks(offsets, ownID, mask)
-			bounds := readings.GetBounds(ownID, voterIDs)
+			bounds := readings.GetBounds(ownID, voters)
 			require.Equal(t, bits.OnesCount(mask&0b11111) < 3, bounds.LacksMajority)
 			if !bounds.LacksMajority {
 				starts, expiries = append(starts, readings.Offset+bounds.TTLStart), append(expiries, readings.Offset+bounds.Expiry)
@@ -46,21 +47,22 @@ func TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority(t *testing.T) {
 }
 
 func TestBounds_IgnoreAWrongMinorityWhileAllVotersAreConnected(t *testing.T) {
-	for _, ownID := range voterIDs {
-		require.Equal(t, Bounds{TTLStart: 1}, readClocks([]int64{8000, -1000, 0, 0, 0}, ownID, 0b11111).GetBounds(ownID, voterIDs))
+	for _, voter := range voters {
+		ownID := voter.NodeID
+		require.Equal(t, Bounds{TTLStart: 1}, readClocks([]int64{8000, -1000, 0, 0, 0}, ownID, 0b11111).GetBounds(ownID, voters))
 	}
 }
 
 func TestBounds_StartATTLByTheOwnClockIfThePeersSamplesMayBeLate(t *testing.T) {
 	c := startCluster()
-	c.UpdateOffsets(Samples{PeerSteady: []int64{-400, -400}, NodeCount: 3, Readings: []Reading{{2, -400, 400}, {3, -400, 400}}})
-	require.EqualValues(t, 1, c.GetReadings().Offset+c.GetReadings().GetBounds(1, voterIDs[:3]).TTLStart)
+	c.UpdateOffsets(Samples{PeerSteady: []int64{-400, -400}, NodeCount: 3, Readings: []Reading{{NodeID: 2, MinOffset: -400, MaxOffset: 400}, {NodeID: 3, MinOffset: -400, MaxOffset: 400}}})
+	require.EqualValues(t, 1, c.GetReadings().Offset+c.GetReadings().GetBounds(1, voters[:3]).TTLStart)
 }
 
 func TestTTLMargin_CoversThePendingSlew(t *testing.T) {
 	c := startCluster()
 	repeatUpdate(c, 1, 8000)
-	bounds := c.GetReadings().GetBounds(1, voterIDs[:1])
+	bounds := c.GetReadings().GetBounds(1, voters[:1])
 	require.EqualValues(t, 1+60, bounds.GetTTLMargin(60_000))
 	require.EqualValues(t, 1+8000, bounds.GetTTLMargin(12*hourMs))
 }
@@ -78,10 +80,22 @@ func TestTTLMargin_CoversASlewThatBeginsLater(t *testing.T) {
 		c := startCluster()
 		// The next update is one that slews.
 		repeatUpdate(c, slewUpdateCount-2, 0)
-		bounds := c.GetReadings().GetBounds(1, voterIDs[:1])
+		bounds := c.GetReadings().GetBounds(1, voters[:1])
 		repeatUpdate(c, int(ttlMs/updateIntervalMs), 8000)
 		slew, _ := c.GetOffset()
 		require.Positive(t, slew)
 		require.GreaterOrEqual(t, int64(bounds.GetTTLMargin(uint64(ttlMs))), bounds.TTLStart+slew)
 	}
+}
+
+func TestBounds_IgnoreTheClockOfAnotherStore(t *testing.T) {
+	readings := readClocks([]int64{0, 0, 8000, 8000, 8000}, 1, 0b11111)
+	readings.peers[3].StoreID++
+	require.Zero(t, readings.Offset+readings.GetBounds(1, voters).Expiry)
+}
+
+func TestMaxExpiry_CountsAVoterWithoutAReadingButNoPlaceholder(t *testing.T) {
+	readings := readClocks([]int64{0, 0, 8000, 8000, 0}, 1, 0b01111)
+	require.EqualValues(t, 8000, readings.Offset+readings.GetMaxExpiry(1, voters))
+	require.Zero(t, readings.Offset+readings.GetMaxExpiry(1, append(voters[:4:4], Voter{})))
 }

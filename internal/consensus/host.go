@@ -82,6 +82,8 @@ type StateMachine interface {
 	BeginProposals()
 	// FlushProposal asks a ready leader to propose what it has collected.
 	FlushProposal()
+	// PrepareMembership completes the membership that a ready leader is about to propose. An error refuses the change.
+	PrepareMembership(next *nodev1.Membership) error
 	// ConfirmRound reports that a majority has confirmed the rounds up to one that RequestConfirmation returned.
 	ConfirmRound(round uint64)
 	// EndLeadership discards the pending rounds. Unapplied proposals may still commit.

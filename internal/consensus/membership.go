@@ -231,6 +231,9 @@ func (g *Group) buildChange(request *nodev1.ChangeMembershipRequest, replicaCoun
 	default:
 		return nil, errors.New("unknown action")
 	}
+	if err = g.machine.PrepareMembership(next); err != nil {
+		return nil, err
+	}
 	change.Context, err = next.MarshalVT()
 	return change, err
 }

@@ -101,3 +101,5 @@ func TestLeader_MakesFollowersCampaignAfterItCommitsItsOwnRemoval(t *testing.T) 
 		})
 	}
 }
+
+func (passiveMachine) PrepareMembership(*nodev1.Membership) error { return nil }

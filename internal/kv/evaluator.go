@@ -58,6 +58,8 @@ type Evaluator struct {
 	graceBounds graceBounds
 	// overflowExpiry is the expiry of the session of overflowClientID, proposals included.
 	overflowExpiry uint64
+	// lastExpiry is the latest expiry of the data records that this term has proposed.
+	lastExpiry uint64
 	// The open entry has the number sealedCount.
 	sealedCount, retiredCount uint64
 }
@@ -144,6 +146,7 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 	response := executeOperations(task.Request.Operations, e.requestTime, e.lastVersion, scratch)
 	for _, change := range scratch.writes {
 		e.lastVersion = max(e.lastVersion, change.record.Version)
+		e.lastExpiry = max(e.lastExpiry, change.record.ExpiresAt)
 		if change.record.Version == 0 || change.record.ExpiresAt != 0 {
 			e.removeFence()
 		}

@@ -29,6 +29,9 @@ func (s *State) HasUnloggedExpiry(now uint64) bool {
 	return s.expiries.last != 0 && now >= max(s.expiries.first, s.time.Deadline+expiryLogIntervalMs)
 }
 
+// GetLastExpiry returns a time by which every TTL has ended, proposals included.
+func (e *Evaluator) GetLastExpiry() uint64 { return max(e.lastExpiry, e.state.expiries.last) }
+
 // timeSample is a reading of cluster time at a monotonic time.
 type timeSample struct {
 	time    uint64

@@ -16,13 +16,8 @@ type clockBounds struct {
 func (s *Shard) getClockBounds() *clock.Bounds {
 	cached, readings, membership := &s.clockBounds, s.host.GetClockReadings(), s.GetMembership()
 	if readings != nil && (readings != cached.readings || membership != cached.membership) {
-		var voterIDs []uint32
-		for _, member := range membership.GetMembers() {
-			if !member.Learner {
-				voterIDs = append(voterIDs, member.NodeId)
-			}
-		}
-		*cached = clockBounds{Bounds: readings.GetBounds(s.GetNodeID(), voterIDs), readings: readings, membership: membership}
+		*cached = clockBounds{Bounds: readings.GetBounds(s.GetNodeID(), listVoters(membership)), readings: readings, membership: membership}
+		cached.DelayExpiry(s.getExpiryDelay(cached.Bounds))
 	}
 	return &cached.Bounds
 }

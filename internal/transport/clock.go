@@ -110,7 +110,7 @@ func (t *Transport) updateClusterClock(tick int64) {
 		c := peer.connection.Load()
 		isConnected := c != nil
 		isContradicted := peer.clock.handleTick(tick, isConnected)
-		estimate := peer.clock
+		estimate, storeID := peer.clock, peer.clockStoreID
 		if isStarted && isConnected && estimate.isCurrent && estimate.isSteady {
 			peer.clockLead.addSample(estimate.offset-steady, c.remote.position.BootID)
 		}
@@ -122,7 +122,7 @@ func (t *Transport) updateClusterClock(tick int64) {
 		}
 		// A starting peer sends its wall clock, which is not the clock that it will continue.
 		if estimate.isKnown && (estimate.isSteady || t.config.MayLackSteadyClocks != nil && t.config.MayLackSteadyClocks()) {
-			samples.Readings = append(samples.Readings, clock.Reading{NodeID: peer.nodeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay})
+			samples.Readings = append(samples.Readings, clock.Reading{NodeID: peer.nodeID, StoreID: storeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay})
 		}
 		// A disconnected peer may step its clock. Before the start its last sample
 		// counts, because clock.Cluster.AllowWallClocks relies on it.

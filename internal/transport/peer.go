@@ -33,7 +33,9 @@ type Peer struct {
 	sightings []sighting
 	clock     peerClock
 	clockLead clockLead
-	losses    lossStreak
+	// clockStoreID is the store whose frames clock has sampled.
+	clockStoreID uint64
+	losses       lossStreak
 }
 
 // GetNodeID returns the peer's node ID.
@@ -154,7 +156,7 @@ func (p *Peer) recordFrame(c *connection, header frameHeader) error {
 	if header.logOffset != 0 {
 		p.recordSighting(seen)
 	}
-	c.frameTime = now
+	c.frameTime, p.clockStoreID = now, c.remote.storeID
 	return p.clock.addSample(header.time, header.flags&flagSteadyTime != 0, now.Milliseconds(), c.helloTime.Milliseconds())
 }
 

@@ -7,6 +7,16 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "voter_change_delays_no_expiry",
+		replacements: []replacement{{"internal/shard/expiry_delay.go", "delayMs <= 0", "true"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByAChangeOfVoters")},
+	},
+	{
+		name:         "voter_has_clock_of_another_store",
+		replacements: []replacement{{"internal/clock/bounds.go", " && peer.StoreID == voter.StoreID", ""}},
+		tests:        []testName{{"internal/clock", "TestBounds_IgnoreTheClockOfAnotherStore"}},
+	},
+	{
 		name:         "call_age_is_ignored",
 		replacements: []replacement{{"internal/kv/idempotency.go", "checkCallAge(task.Request, graceMs); refusal != nil", "checkCallAge(task.Request, graceMs); false"}},
 		tests:        []testName{{"internal/kv", "TestCall_DatedBeforeAnUnloggedStepBackAppliesOnceAfterAnyDelay"}},

@@ -268,3 +268,47 @@ func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
 		})
 	}
 }
+
+func TestTTL_IsNotShortenedByAChangeOfVoters(t *testing.T) {
+	for name, replaceVoter := range map[string]func(*simulation, *simNode){
+		"drain": (*simulation).drainAndWait,
+		"lost disk": func(s *simulation, machine *simNode) {
+			storeID := machine.requireStatus().Node.StoreId
+			s.monitor.allowDamage(machine)
+			machine.loseDisk()
+			setClocks(8*time.Second, machine)
+			machine.startProcess()
+			machine.waitUntilRebuilt(storeID)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount = 6
+			t.Parallel()
+			// The workload's long TTLs would keep the delay.
+			runBubble(t, options, func(s *simulation) {
+				s.startNodes()
+				require.NoError(s.t, s.initializeCluster())
+				s.waitUntilHealthy()
+				s.createWorkload()
+				leader := s.waitUntilBalanced().leaders[testedShard]
+				voters := slices.DeleteFunc(s.getOtherNodes(leader), func(machine *simNode) bool {
+					return !slices.ContainsFunc(machine.requireStatus().Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == testedShard })
+				})
+				setClocks(8*time.Second, s.nodes...)
+				setClocks(0, voters[:3]...)
+				s.acceptWallClocks()
+				time.Sleep(2 * time.Second)
+				s.requireFullTTL(func() {
+					replaceVoter(s, voters[0])
+					// The next leader must know the delay too.
+					leader.crashProcess(simdisk.ProcessCrash)
+					leader.startProcess()
+				})
+				// The delay has ended with that TTL.
+				time.Sleep(time.Second)
+				s.requireExactTTL()
+			})
+		})
+	}
+}

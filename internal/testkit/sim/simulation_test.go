@@ -286,20 +286,25 @@ func (s *simulation) initializeCluster() error {
 // stopWorkload; a later call resumes it.
 func (s *simulation) startWorkload() {
 	if s.workload == nil {
-		s.monitor.startPolling()
-		config := s.options.workload
-		config.Seed = s.options.seed
-		for index := range clientCount {
-			host := fmt.Sprintf("client%d", index+1)
-			created, err := client.New(s.ctx, client.Config{Endpoints: s.getEndpoints(), DialContext: s.fabric.Start(host).Dial})
-			require.NoError(s.t, err)
-			s.clientHosts, s.clients, config.Clients = append(s.clientHosts, host), append(s.clients, created), append(config.Clients, created)
-		}
-		config.Clients = append(config.Clients, oldestReadClient{s.clients[0], s.nodes})
-		s.workload = history.NewWorkload(config)
+		s.createWorkload()
 	}
 	s.logEvent("start the workload; its clock reads %v", s.workload.GetElapsedTime())
 	s.stopWorkload = runInBackground(s.ctx, s.workload.Run)
+}
+
+// createWorkload creates the clients and the workload, and sends no request.
+func (s *simulation) createWorkload() {
+	s.monitor.startPolling()
+	config := s.options.workload
+	config.Seed = s.options.seed
+	for index := range clientCount {
+		host := fmt.Sprintf("client%d", index+1)
+		created, err := client.New(s.ctx, client.Config{Endpoints: s.getEndpoints(), DialContext: s.fabric.Start(host).Dial})
+		require.NoError(s.t, err)
+		s.clientHosts, s.clients, config.Clients = append(s.clientHosts, host), append(s.clients, created), append(config.Clients, created)
+	}
+	config.Clients = append(config.Clients, oldestReadClient{s.clients[0], s.nodes})
+	s.workload = history.NewWorkload(config)
 }
 
 // runInBackground returns a function that cancels task and waits for its end.
