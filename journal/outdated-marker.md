@@ -41,7 +41,7 @@ A leader's snapshot cannot move an inactive old log beyond k unnoticed. It goes 
 
 - A directory of format version 1 counts handshakes as before, because nodes of that release answer no comparison.
 - An old directory may also be damaged, and be repaired from a state after k. Only the absence refuses it then, and there is none if P has stored the last change or that change had no poll.
-  Discarding the marker in every such repair would keep a damaged replica from completing a bare majority. This was found on paper, and not reproduced.
+  Discarding the marker in every such repair would keep a damaged replica from completing a bare majority. This was found on paper, and [fixed later](repair-admits-old-disk.md).
 
 ## Why two waits remain
 

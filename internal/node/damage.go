@@ -20,12 +20,14 @@ import (
 type unloadedReplica struct {
 	// flushedIndex is the index up to which the log may be truncated. Its entry is committed, and has flushedTerm.
 	flushedIndex, flushedTerm uint64
-	cause                     error
+	// minMembershipVersion is a lower bound of the version that the replica has applied.
+	minMembershipVersion uint64
+	cause                error
 }
 
-func (w *worker) addUnloadedReplica(shard uint32, flushedIndex uint64, cause error) {
+func (w *worker) addUnloadedReplica(shard uint32, flushedIndex, minMembershipVersion uint64, cause error) {
 	stored := w.store.log.GetShards()[shard]
-	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, findTerm(stored, flushedIndex), cause}, stored.ReplicaID
+	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, findTerm(stored, flushedIndex), minMembershipVersion, cause}, stored.ReplicaID
 	w.store.logger.Error("the replica cannot be loaded, and will be repaired from its peers", "shard", shard, "error", cause)
 }
 

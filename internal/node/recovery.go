@@ -28,7 +28,7 @@ func (s *store) recoverReplicas() error {
 		w := s.getWorker(shard)
 		switch {
 		case errors.Is(err, engine.ErrDamaged) && hasLog:
-			w.addUnloadedReplica(shard, s.log.AssumeFlushed(shard), err)
+			w.addUnloadedReplica(shard, s.log.AssumeFlushed(shard), 1, err)
 			continue
 		case errors.Is(err, engine.ErrDamaged):
 			// The state may be a tombstone, without which an erased replica could return.
@@ -67,8 +67,9 @@ func (s *store) recoverReplicas() error {
 	}
 	for shard, cause := range damagedShards {
 		w := s.getWorker(shard)
-		w.removeReplica(w.shards[shard])
-		w.addUnloadedReplica(shard, flushedIndexes[shard], cause)
+		hosted := w.shards[shard]
+		w.removeReplica(hosted)
+		w.addUnloadedReplica(shard, flushedIndexes[shard], hosted.GetMembership().Version, cause)
 	}
 	for _, w := range s.workers {
 		for _, hosted := range w.replicas {

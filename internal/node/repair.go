@@ -421,6 +421,11 @@ func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.In
 	if isUnloaded, err := callWorker(ctx, w, func() (bool, error) { return w.unloaded[t.shard] == t.replica, nil }); !isUnloaded {
 		return errors.Join(err, fmt.Errorf("the replica of shard %d was replaced", t.shard))
 	}
+	// The marker needs witnesses in each membership since the log's own, and a state beyond the log may skip some.
+	// It is cleared first, so that no restart finds it beside that state. See journal/repair-admits-old-disk.md.
+	if state.Membership.Version > t.replica.minMembershipVersion && !containsEntry(w.store.log.GetShards()[t.shard], state.Index, state.Term) {
+		w.store.config.Marker.ClearCurrent(t.shard)
+	}
 	if err := installer.Commit(ctx, state); err != nil {
 		return err
 	}

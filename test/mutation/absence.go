@@ -72,6 +72,11 @@ var absenceMutations = []mutation{
 		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
 	},
 	{
+		name:         "marker_outlives_repair",
+		replacements: []replacement{{"internal/node/repair.go", "w.store.config.Marker.ClearCurrent(t.shard)", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	},
+	{
 		name:         "marker_outlives_comparison",
 		replacements: []replacement{{"internal/consensus/comparison.go", "= nil, true, false, nil", "= nil, true, a.isCurrent, nil"}},
 		tests:        []testName{{"internal/consensus", "TestMarker_WithoutHandshakesIsReplacedByAComparison"}},

@@ -90,6 +90,11 @@ func (m *Marker) SetOffset(offset uint64) { m.offset.Store(offset) }
 // SetCurrent records that the durable log lacks nothing of a shard.
 func (m *Marker) SetCurrent(shard uint32) { m.currentShards[shard/64].Or(1 << (shard % 64)) }
 
+// ClearCurrent discards the evidence for a shard.
+func (m *Marker) ClearCurrent(shard uint32) {
+	m.currentShards[shard/64].And(^(uint64(1) << (shard % 64)))
+}
+
 // IsCurrent reports whether the log lacks nothing of a shard.
 func (m *Marker) IsCurrent(shard uint32) bool {
 	return m.currentShards[shard/64].Load()&(1<<(shard%64)) != 0

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// The second process stores the rebuild of a witness, so no absence names its boot. The old directory
+// then returns with an unreadable state, and its repair installs the present membership.
+func TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
+	options := newDamageOptions()
+	options.shardCount = 1
+	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
+		s.storeRecords(testedShard)
+		s.stopWorkload()
+		candidates := s.getOtherNodes(leader, s.waitUntilBalanced().leaders[keyspace.MetadataShard])
+		key, moved, rebuilt, unaware := s.getKey(testedShard, "key"), candidates[0], candidates[1], candidates[2]
+		returnToFirstMachine := s.runOnSecondMachine(moved, unaware)
+		s.fabric.Partition(getHosts(moved), getHosts(unaware, rebuilt))
+		moved.startProcess()
+		time.Sleep(5 * time.Second)
+		s.rebuildNode(rebuilt)
+		s.crashNodes(simdisk.ProcessCrash, unaware, rebuilt)
+		s.applyRequest(newIncrement(key))
+		s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(unaware, rebuilt)...)
+		s.fabric.Heal()
+
+		returnToFirstMachine()
+		moved.flipBitInStates(testedShard)
+		startProcesses(unaware, rebuilt)
+		// The second start finds the repaired tables.
+		for _, repairCount := range []uint64{1, 0} {
+			moved.startProcess()
+			time.Sleep(5 * time.Second)
+			require.Equal(s.t, repairCount, moved.requireStatus().Counters[repairCounter])
+			s.requireRefusal(key, unaware, rebuilt)
+			moved.crashProcess(simdisk.ProcessCrash)
+		}
+		s.startNodes()
+		require.Equal(s.t, "1", s.readValue(key))
+	})
+}
+
+func TestRepairedReplica_ThatSkipsNoMembershipCompletesABareMajority(t *testing.T) {
+	for name, hasRebuild := range map[string]bool{"first_membership_and_shorter_log": false, "later_membership_and_whole_log": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newDamageOptions()
+			options.shardCount = 1
+			runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+				records, damaged := s.storeRecords(testedShard), followers[0]
+				if s.stopWorkload(); hasRebuild {
+					s.rebuildNode(followers[1])
+					s.waitUntilBalanced()
+				} else {
+					damaged.crashProcess(simdisk.ProcessCrash)
+					records = append(records, s.putRecord(testedShard, storedKeyCount))
+					time.Sleep(time.Second)
+				}
+				s.crashNodes(simdisk.ProcessCrash, damaged, followers[2], followers[3])
+				damaged.flipBitInStates(testedShard)
+				damaged.startProcess()
+				s.requireRecords(records)
+				damaged.requireCounterAtLeast(repairCounter, 1)
+			})
+		})
+	}
+}

@@ -1,0 +1,44 @@
+"""A repair that skips log entries discards the marker, if the shard's membership has ever changed.
+
+X is rebuilt while all five nodes run. R then stops, misses writes, and gets a flipped bit in each table of the shard. Two other nodes fail,
+and R starts on its machine with its current disk. It is repaired, but waits for a comparison. --control flips no bit.
+"""
+import glob
+import os
+import shutil
+import time
+
+from cluster import format_path
+from known_fleet import IS_CONTROL, Fleet, log_step, require_setup, run_main, wait_for_setup
+from known_log import flip_bit
+
+
+def main():
+    with Fleet(5) as fleet:
+        fleet.create_cluster(shard_count=1, replica_count=5)
+        damaged_id, rebuilt_id, remaining_id, *failed_ids = fleet.node_ids
+        fleet.kill_nodes([rebuilt_id])
+        shutil.rmtree(fleet.get_path(rebuilt_id))
+        fleet.start_node(rebuilt_id)
+        wait_for_setup(lambda: fleet.send_request(rebuilt_id, "GET", "/readyz")[0] == 200, 40, "X was not rebuilt")
+        # The log exceeds its replay budget, so the shard flushes.
+        for _ in range(80):
+            fleet.send_until_definite([remaining_id], "PUT", format_path("kv", "filler"), os.urandom(256 << 10))
+        time.sleep(3)
+        fleet.kill_nodes([damaged_id])
+        acknowledged = fleet.increment_key([remaining_id], "balance", 5)
+        fleet.kill_nodes(failed_ids)
+        table_paths = [path for path in glob.glob(os.path.join(fleet.get_path(damaged_id), "tables", "*.sst")) if os.path.getsize(path) > 256 << 10]
+        require_setup(table_paths, "the shard has no table")
+        for path in table_paths * (not IS_CONTROL):
+            flip_bit(path, 20)
+        fleet.start_node(damaged_id)
+        value = fleet.read_counter([remaining_id], "balance", 15)
+        if value is None:
+            log_step(fleet.run_command("status").stdout)
+            fleet.run_command("trust-disks", "--accept-data-loss")
+            log_step(f"after trust-disks, the balance is {fleet.read_counter([remaining_id], 'balance', 15)}")
+        return value != acknowledged, f"expected balance {acknowledged} within 15 s, got {'a refusal' if value is None else value}"
+
+
+run_main(main)
