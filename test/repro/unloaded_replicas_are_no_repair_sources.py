@@ -3,37 +3,15 @@
 Three replicas get one flipped bit each, in different blocks: node 1 in a record of an old table, nodes 2 and 3 in the block with the
 applied state. Each record and the state have an intact copy. Expected: all are repaired. --control flips no bit on node 1.
 """
-import glob
 import os
 import time
 
 from cluster import format_path
 from leads_fleet import Fleet, poll_until, require_setup, run_main
 from partition_keys import find_partition_key
+from table_damage import find_value, flip_bit_in_value
 
 SHARD_COUNT, TIMEOUT_S = 8, 40
-
-
-def find_value(node, value: bytes) -> list:
-    matches = []
-    for path in glob.glob(node.data_directory + "/tables/*.sst"):
-        try:
-            with open(path, "rb") as file:
-                offset = file.read().find(value[40:60])
-        except FileNotFoundError:
-            continue
-        if offset >= 0:
-            matches.append((path, offset))
-    return matches
-
-
-def flip_bit(node, value: bytes) -> None:
-    matches = find_value(node, value)
-    require_setup(len(matches) == 1, f"the value is in {len(matches)} tables, expected 1")
-    path, offset = matches[0]
-    with open(path, "r+b") as file:
-        file.seek(offset)
-        file.write(bytes([value[40] ^ 1]))
 
 
 def main(is_control: bool) -> int:
@@ -58,9 +36,9 @@ def main(is_control: bool) -> int:
         for node in fleet.nodes:
             node.stop_process()
         if not is_control:
-            flip_bit(fleet.nodes[0], records[prefix + "old"])
+            flip_bit_in_value(fleet.nodes[0], records[prefix + "old"])
         for node in fleet.nodes[1:]:
-            flip_bit(node, records[prefix + "new"])
+            flip_bit_in_value(node, records[prefix + "new"])
         fleet.start_nodes(fleet.nodes)
         time.sleep(3)
         fleet.wait_healthy(TIMEOUT_S)
