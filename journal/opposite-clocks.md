@@ -4,7 +4,7 @@ This bug is open.
 
 **Found by** an independent check by a model, by reading. `test/repro/opposite_clocks_shorten_ttl.py` confirmed it.
 
-**How it showed.** The steady clocks were at -6, -6, 0, 6 and 6 s. The first three nodes restarted together, and a TTL of 15 s ended after 9.1 s.
+**How it showed.** The steady clocks were at -6, -6, 0, 6 and 6 s. The first three nodes restarted together, and a TTL of 15 s ended after 9.1 s. That was one of two runs; in the other it lasted 15.1 s.
 
 **Cause, by reading.** Each clock agrees with cluster time, but two can be up to 20 s apart. A starting node continues its previous clock only within 10 s of the running nodes, and stores no lead above 10 s.
 
