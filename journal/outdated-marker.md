@@ -28,18 +28,20 @@ A repair can install a later membership beneath an old log. So the marker also d
 ## Why it is safe
 
 Suppose that R's log is old. Let P be the first process of R, outside that log, that has ended a comparison, and k the newest applied version that it knew then. Until then, the old log has all that R has acknowledged.
-P's answers meet every majority of k that includes R in another store. That store has made P's boot durable, and its handshake reveals the old log. So it suffices that R counts a majority of k.
+If k has another voter, P's answers meet every majority of k that includes R in another store. That store has made P's boot durable, and its handshake reveals the old log. So it suffices that R counts a majority of k.
 
 - If k is before f, the absence names P's boot or a later one, by the [earlier argument](missed-removal.md#why-it-is-safe), and R has not accepted it.
 - If k is f, R counts it by rule 3.
 - Otherwise, let R count the committed version j, with f <= j < k. A majority of j has stored j+1 before P's comparison ended. It meets R's majority of j in R's old log or in a voter that has answered since.
   That replica has j+1 as a pending entry or has applied it. By rule 2 it has applied nothing later, so R has the committed j+1, and counts it by rule 3. By induction, R counts k.
+  This step needs another voter in j. An only voter ends its comparison without an answer, so a second process can commit j+1 with no witness in j.
 
 A leader's snapshot cannot move an inactive old log beyond k unnoticed. It goes only to a follower that has responded in that term, and a leader whose term spans P's comparison has answered it or was fenced by it.
 
 ## What the argument does not cover
 
-- A directory of format version 1 counts handshakes as before, because nodes of that release answer no comparison.
+- Beside a running voter of release 1.0.0, which answers no comparison, a replica counts handshakes as before. At first [every marker at format version 1 did](format-1-admits-old-disk.md).
+- R is the only voter of its old membership. It is then a majority by itself, and no other store is in it. The first version of this argument [overlooked that](old-only-voter.md).
 - An old directory may also be damaged, and be repaired from a state after k. Only the absence refuses it then, and there is none if P has stored the last change or that change had no poll.
   Discarding the marker in every such repair would keep a damaged replica from completing a bare majority. This was found on paper, and [fixed later](repair-admits-old-disk.md).
 

@@ -113,8 +113,7 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 		return false
 	case a.hasCompared:
 		return true
-	case a.isCurrent && g.host.GetFormatVersion() < 2, g.hasVoterWithoutComparison():
-		// Some voters may run a release that answers no comparison.
+	case g.hasVoterWithoutComparison():
 		hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership, isVerified)
 		if !hasHandshakes && a.laterMembership != nil {
 			hasHandshakes, _ = g.countHandshakes(a.laterMembership, isVerified)
@@ -142,8 +141,22 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 // hasVoterWithoutComparison reports a connected voter of a release that answers no
 // comparison. Until that one is upgraded, the handshakes of a majority are the only evidence.
 func (g *Group) hasVoterWithoutComparison() bool {
-	return g.host.GetFormatVersion() < 2 && slices.ContainsFunc(g.members, func(other member) bool {
-		return other.link != nil && !other.isLearner && other.isLive() && other.link.GetFlags()&transport.FlagCompares == 0
+	if g.host.GetFormatVersion() >= 2 {
+		return false
+	}
+	members := g.membership.Members
+	// Without a marker, a voter of a later membership must not replace a comparison by handshakes.
+	if a := &g.activation; a.isCurrent && a.comparison != nil {
+		for _, membership := range a.comparison.memberships {
+			members = slices.Concat(members, membership.Members)
+		}
+	}
+	return slices.ContainsFunc(members, func(other *nodev1.Member) bool {
+		if other.Learner || other.NodeId == g.nodeID || other.IsPlaceholder() {
+			return false
+		}
+		link := g.host.GetLink(other.NodeId)
+		return link.GetLiveStoreID() == other.StoreId && link.GetFlags()&transport.FlagCompares == 0
 	})
 }
 

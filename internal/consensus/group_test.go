@@ -31,6 +31,8 @@ type testGroup struct {
 	// downNodeIDs have no connection to any node.
 	downNodeIDs []uint32
 	isCongested bool
+	// firstReleaseNodeIDs announce a release that answers no comparison.
+	firstReleaseNodeIDs []uint32
 	// seenBootID is every node's sighting of every other one. Each log contains only the boot 0.
 	seenBootID uint64
 	// usesOnlyLibrary keeps followers from bypassing the library.
@@ -89,12 +91,18 @@ func (l testLink) GetLiveStoreID() uint64 {
 	return testStoreID
 }
 
-func (l testLink) GetNodeID() uint32         { return l.nodeID }
-func (l testLink) GetStream(uint32) *Stream  { return nil }
-func (l testLink) Require()                  {}
-func (l testLink) GetFlags() transport.Flags { return transport.FlagCompares }
-func (l testLink) IsCongested() bool         { return l.group.isCongested }
-func (l testLink) IsSuspect() bool           { return false }
+func (l testLink) GetFlags() transport.Flags {
+	if slices.Contains(l.group.firstReleaseNodeIDs, l.nodeID) {
+		return 0
+	}
+	return transport.FlagCompares
+}
+
+func (l testLink) GetNodeID() uint32        { return l.nodeID }
+func (l testLink) GetStream(uint32) *Stream { return nil }
+func (l testLink) Require()                 {}
+func (l testLink) IsCongested() bool        { return l.group.isCongested }
+func (l testLink) IsSuspect() bool          { return false }
 
 func (h *testHost) GetFormatVersion() uint32          { return cmp.Or(h.formatVersion, format.CurrentVersion) }
 func (h *testHost) GetRandom() uint64                 { return h.group.random.Uint64() }

@@ -70,11 +70,35 @@ func TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers(t *testing.T)
 
 func TestMarker_CountsNoHandshakeOfAnotherStoreInFormatVersion1(t *testing.T) {
 	for storeID, isActivationExpected := range map[uint64]bool{testStoreID: true, testStoreID + 1: false} {
-		g := newTestGroup(t, 2)
+		g := newTestGroup(t, 3)
 		g.hosts[1].formatVersion, g.membership.Members[1].StoreId = 1, storeID
+		g.firstReleaseNodeIDs = []uint32{3}
 		r := g.rollBack(1, 0)
 		r.AssumeCurrent()
-		require.Equal(t, isActivationExpected, r.CanActivate(func(uint32) bool { return true }), "store ID %d", storeID)
+		require.Equal(t, isActivationExpected, r.CanActivate(func(nodeID uint32) bool { return nodeID == 2 }), "store ID %d", storeID)
+	}
+}
+
+// Node 1 has a marker and the voters 1, 2 and 3, of which 3 is down. Node 2 answers with five voters.
+func TestMarker_CountsHandshakesOnlyBesideAVoterWithoutComparison(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstReleaseNodeIDs  []uint32
+		isActivationExpected bool
+	}{
+		"no such voter":               {nil, false},
+		"stopped voter":               {[]uint32{3}, false},
+		"running voter":               {[]uint32{2}, true},
+		"voter of a later membership": {[]uint32{4}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t, 5)
+			g.hosts[1].formatVersion, g.downNodeIDs, g.firstReleaseNodeIDs = 1, []uint32{3}, test.firstReleaseNodeIDs
+			g.hosts[2].replica.setMembership(newMembership(5, 1, 2, 3, 4, 5))
+			r := g.rollBack(1, 0)
+			r.setMembership(newMembership(1, 1, 2, 3))
+			r.AssumeCurrent()
+			require.Equal(t, test.isActivationExpected, g.runComparison(r, connectNodes(1, 2)))
+		})
 	}
 }
 

@@ -113,6 +113,9 @@ func (s *Shard) startTask(task *Task) {
 		s.dropTask(task)
 	case !s.IsActive(), s.IsDamaged() && s.leader == nil:
 		s.redirectTask(task, 0)
+	case s.MayBeOldOnlyVoter():
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority,
+			fmt.Sprintf("shard %d has too few voters for its replica count on this node, whose disk may be old: start the shard's other nodes", s.GetShard())))
 	case consistency == onelogv1.Consistency_CONSISTENCY_STALE && s.IsServing() && s.checkFreshness():
 		s.runLocalRead(task)
 	case consistency == onelogv1.Consistency_CONSISTENCY_STALE && s.IsServing() && s.leader == nil:

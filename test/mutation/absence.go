@@ -72,6 +72,21 @@ var absenceMutations = []mutation{
 		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
 	},
 	{
+		name:         "marker_counts_handshakes_in_format_version_1",
+		replacements: []replacement{{"internal/consensus/activation.go", "case g.hasVoterWithoutComparison():", "case a.isCurrent && g.host.GetFormatVersion() < 2, g.hasVoterWithoutComparison():"}},
+		tests:        []testName{{"internal/consensus", "TestMarker_CountsHandshakesOnlyBesideAVoterWithoutComparison"}},
+	},
+	{
+		name:         "marker_without_answers",
+		replacements: []replacement{{"internal/consensus/comparison.go", "if g.canConfirmMarker() {", "if g.activation.isCurrent {"}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedRebuild_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	},
+	{
+		name:         "old_only_voter_answers",
+		replacements: []replacement{{"internal/shard/task.go", "s.MayBeOldOnlyVoter()", "false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedPromotions_LetNoFormerOnlyVoterAnswer"}},
+	},
+	{
 		name:         "marker_outlives_repair",
 		replacements: []replacement{{"internal/node/repair.go", "w.store.config.Marker.ClearCurrent(t.shard)", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},

@@ -205,3 +205,40 @@ func TestMissedPromotions_GiveNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T
 		require.Equal(s.t, "1", s.readValue(key))
 	})
 }
+
+// The old directory has one voter. It returns beside a rebuilt node, which has the topology with five replicas and no sighting of it.
+func TestMissedPromotions_LetNoFormerOnlyVoterAnswer(t *testing.T) {
+	options := newOptions()
+	options.shardCount = 1
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		s.setReplicaCount(1)
+		var added []*simNode
+		s.waitUntil(recoveryTimeout, "four erased replicas", func() error {
+			added = slices.DeleteFunc(slices.Clone(s.nodes), func(machine *simNode) bool { return findReplica(machine.requireStatus(), testedShard) != nil })
+			if len(added) != 4 {
+				return fmt.Errorf("%d nodes have no replica", len(added))
+			}
+			return nil
+		})
+		key, restored, rebuilt := s.getKey(testedShard, "key"), s.getOtherNodes(added...)[0], added[0]
+		restored.crashProcess(simdisk.ProcessCrash)
+		oldDisk := restored.getDisk().Clone()
+		restored.startProcess()
+		s.setReplicaCount(5)
+		s.waitForVoters(restored, 5)
+		s.waitUntilBalanced()
+		s.applyRequest(newIncrement(key))
+		restored.crashProcess(simdisk.ProcessCrash)
+		s.rebuildNode(rebuilt)
+		s.crashNodes(simdisk.ProcessCrash, added[1:]...)
+
+		require.True(s.t, s.monitor.reserveDamage(restored))
+		restored.replaceDisk(oldDisk)
+		restored.startProcess()
+		time.Sleep(5 * time.Second)
+		s.requireRefusal(key, restored, rebuilt)
+		s.startNodes()
+		require.Equal(s.t, "1", s.readValue(key))
+	})
+}
