@@ -7,7 +7,7 @@ If their disks were already full while the clocks diverged, one reboot advanced 
 
 **Cause.** Each update of `clock-leads` wrote a new file, and a failure was only logged. The log records a boot without free space, so the file named an outdated boot, or lacked the leads.
 
-**Fix.** Every start creates the file if it is missing, with two slots that later updates overwrite in place. A start that cannot read or renew the file fails before the log records its boot, and EIO or EROFS stops a running store.
+**Fix.** Every start creates the file if it is missing, with two slots that later updates overwrite in place. A start that cannot renew the file, or [replace an unreadable one](unreadable-clock-leads.md), fails before the log records its boot, and EIO or EROFS stops a running store.
 A fenced store opens without the file, because it has no clock and `recover` must read it.
 
 | Option | Result |

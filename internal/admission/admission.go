@@ -79,6 +79,10 @@ type Limiter struct {
 	// growth is the sum of the windows in which the backlog has grown or lingered. Under overload
 	// it is constant, and its rate is the shard's capacity.
 	growth window
+	// backlogPeriod is the sum of the windows, except stalls, since the backlog was last short and not growing.
+	// Unlike growth, it spans gaps in the arrivals. maxExcessCount is its highest excess so far.
+	backlogPeriod  window
+	maxExcessCount int
 	// recent is the sum of the windows since the overload was last confirmed.
 	recent window
 	// windowCount counts the windows of growth up to overloadWindowCount, and under overload those of recent down from it.
@@ -87,6 +91,9 @@ type Limiter struct {
 	baseLatencyMs int64
 	// meanCount is a moving average of the requests that finish in the base latency plus queueDelayMs.
 	meanCount float64
+	// resumeDeadlineMs is the time before which a slowdown continues the one that was last limited.
+	// It is resumeTimeoutMs after the end of that limit.
+	resumeDeadlineMs, resumeTimeoutMs int64
 	// limit is 0 without overload.
 	limit int
 }
@@ -98,7 +105,13 @@ func (l *Limiter) Restart(nowMs int64) {
 	l.windowStart = nowMs
 }
 
-func (l *Limiter) endOverload() { *l = Limiter{usual: l.usual, baseLatencyMs: l.baseLatencyMs} }
+func (l *Limiter) endOverload() {
+	if l.limit != 0 {
+		// A gap in the arrivals ends the limit but not the slowdown, whose backlog must not form again.
+		l.resumeDeadlineMs = l.windowStart + l.resumeTimeoutMs
+	}
+	*l = Limiter{usual: l.usual, baseLatencyMs: l.baseLatencyMs, resumeDeadlineMs: l.resumeDeadlineMs, resumeTimeoutMs: l.resumeTimeoutMs}
+}
 
 func (l *Limiter) recordUsualArrivals(ended window) {
 	l.usual.addWindow(ended)
@@ -145,7 +158,7 @@ func (l *Limiter) RecordResult(latencyMs int64) {
 	}
 }
 
-// UpdateLimit ends the window if it is long enough. A stall extends it, and a long one restarts the detection. The
+// UpdateLimit ends the window if it is long enough. A stall extends it, and a long one resets growth. The
 // owner calls it several times per window, with monotonic milliseconds.
 func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
 	ended := l.current
@@ -176,7 +189,11 @@ func (l *Limiter) detectOverload(ended window, requestCount int) {
 	isGrowing := ended.getExcessCount() > 0 && requestCount > computeLimit(ended.getFinishedIn(l.baseLatencyMs+queueDelayMs))
 	// The backlog of an outage would take many times that outage to drain beside so many arrivals.
 	isLingering := 4*ended.arrivalCount >= 3*ended.finishedCount && ended.isLongBacklog(requestCount)
+	l.backlogPeriod.addWindow(ended)
 	if !isGrowing && !isLingering {
+		if !l.backlogPeriod.isLongBacklog(requestCount) {
+			l.backlogPeriod, l.maxExcessCount = window{}, 0
+		}
 		// The base latency rises slowly, so that it follows a disk or network that has become slower.
 		l.growth, l.windowCount, l.baseLatencyMs = window{}, 0, l.baseLatencyMs+1
 		// A long backlog fails to grow mostly in the windows with few arrivals, after which the usual ones would seem a surge.
@@ -187,11 +204,24 @@ func (l *Limiter) detectOverload(ended window, requestCount int) {
 	}
 	l.growth.addWindow(ended)
 	l.windowCount = min(l.windowCount+1, overloadWindowCount)
+	// A backlog that reaches a new maximum is still growing, whichever windows have interrupted that.
+	if excessCount := l.backlogPeriod.getExcessCount(); excessCount > l.maxExcessCount {
+		l.maxExcessCount = excessCount
+		if l.backlogPeriod.isLastingSlowdown() {
+			l.growth, l.windowCount = l.backlogPeriod, overloadWindowCount
+		}
+	}
 	// Requests that timed out, or that a fixed limit has refused, are missing from requestCount.
 	backlogCount := max(requestCount, l.growth.getExcessCount())
 	isSlowdown := !l.growth.isSurgeOver(l.usual) && l.growth.getFinishedIn(l.usual.durationMs) < float64(l.usual.arrivalCount)
-	isLasting := l.windowCount == overloadWindowCount && (!isSlowdown || l.growth.isLastingSlowdown())
+	isResumed := l.windowStart < l.resumeDeadlineMs
+	isLasting := l.windowCount == overloadWindowCount && (!isSlowdown || l.growth.isLastingSlowdown() || isResumed)
 	if isLasting && l.growth.isLongBacklog(backlogCount) {
+		if l.growth.isLastingSlowdown() {
+			l.resumeTimeoutMs = min(l.growth.durationMs, maxSlowdownMs)
+		} else if !isResumed {
+			l.resumeTimeoutMs = 0
+		}
 		l.meanCount = l.growth.getFinishedIn(l.baseLatencyMs + queueDelayMs)
 		l.limit = computeLimit(l.meanCount)
 	}
@@ -223,4 +253,4 @@ func (l *Limiter) continueOverload(ended window, requestCount int) {
 }
 
 // HasBacklog reports whether UpdateLimit must run again, even if no request arrives.
-func (l *Limiter) HasBacklog() bool { return l.windowCount > 0 }
+func (l *Limiter) HasBacklog() bool { return l.windowCount > 0 || l.backlogPeriod.durationMs > 0 }

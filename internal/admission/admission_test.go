@@ -301,3 +301,58 @@ func TestLimiter_ClearsBacklogOfAnOutageAtHighLoad(t *testing.T) {
 	require.Zero(t, result.refusedCount)
 	require.Less(t, result.p99Ms, int64(queueDelayMs))
 }
+
+func TestLimiter_LimitsALastingSlowdownWithGapsInArrivalsOrResults(t *testing.T) {
+	const timeoutMs = 12_000
+	steady, gap := window{durationMs: 100, arrivalCount: 20, finishedCount: 6}, window{durationMs: 100, finishedCount: 6}
+	for name, test := range map[string]struct {
+		period     []window
+		expectedMs int64
+	}{
+		"gaps":    {append(slices.Repeat([]window{steady}, 20), gap, gap), timeoutMs / 2},
+		"batches": {[]window{{durationMs: 100, arrivalCount: 80, finishedCount: 6}, gap, gap, gap}, timeoutMs/2 + 400}, // One batch is no long backlog.
+		"stalls":  {append(slices.Repeat([]window{steady}, 25), window{durationMs: 700, arrivalCount: 140, finishedCount: 6}), timeoutMs/2 + 2*700},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var l Limiter
+			now, requestCount := int64(0), 0
+			runWindow := func(w window) {
+				l.RecordArrivals(w.arrivalCount)
+				if w.arrivalCount > 0 && l.HasBacklog() {
+					l.RecordTimeout(timeoutMs)
+				}
+				for range w.finishedCount {
+					l.RecordResult(1)
+				}
+				now, requestCount = now+w.durationMs, requestCount+w.getExcessCount()
+				l.UpdateLimit(now, requestCount)
+			}
+			for range 50 {
+				runWindow(window{durationMs: 100, arrivalCount: 20, finishedCount: 20})
+			}
+			// An earlier slowdown whose backlog has drained does not count.
+			for range 30 {
+				runWindow(steady)
+			}
+			runWindow(window{durationMs: 100, arrivalCount: 20, finishedCount: 20 + requestCount})
+			startMs := now
+			for index := 0; l.GetLimit() == 0 && now-startMs < 2*timeoutMs; index++ {
+				runWindow(test.period[index%len(test.period)])
+			}
+			require.InDelta(t, test.expectedMs, now-startMs, 400)
+
+			for _, idleMs := range []int64{500, 500, 500, timeoutMs} {
+				runWindow(window{durationMs: 1000, finishedCount: requestCount})
+				runWindow(window{durationMs: idleMs})
+				require.Zero(t, l.GetLimit())
+				for range 30 {
+					runWindow(window{durationMs: 100, arrivalCount: 20, finishedCount: 20})
+				}
+				for range 2 * overloadWindowCount {
+					runWindow(steady)
+				}
+				require.Equal(t, idleMs == 500, l.GetLimit() > 0, "the slowdown resumes after %d ms without requests", idleMs)
+			}
+		})
+	}
+}

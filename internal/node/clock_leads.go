@@ -26,7 +26,7 @@ func (s *store) renewClockLeads(bootNumber uint64) (err error) {
 	}
 	s.storedClockLeads, err = disk.ReadInPlace(s.config.FS, s.node.directory.joinPath(clockLeadsName))
 	switch {
-	case errors.Is(err, disk.ErrCorrupt):
+	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, syscall.EIO):
 		s.logger.Warn("cannot read the leads of the peers' clocks", "error", err)
 		fallthrough
 	case errors.Is(err, os.ErrNotExist):

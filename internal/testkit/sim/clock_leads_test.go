@@ -2,6 +2,7 @@ package sim
 
 import (
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -94,5 +95,26 @@ func TestClockLeads_StopANodeWhoseDiskFailsToStoreThem(t *testing.T) {
 		s.advanceTwoClocks()
 		require.Contains(s.t, s.nodes[4].getExitErrors(), "store the leads of the peers' clocks")
 		restoreDisks(s.nodes[4:])
+	})
+}
+
+func TestClockLeads_AreReplacedByAStartThatCannotReadThem(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		machine := s.nodes[4]
+		s.crashNodes(simdisk.PowerLoss, machine)
+		var hasFailedRead atomic.Bool
+		machine.setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind != simdisk.KindRead || !strings.HasSuffix(operation.Path, "clock-leads") {
+				return nil
+			}
+			hasFailedRead.Store(true)
+			return syscall.EIO
+		})
+		s.startNodes()
+		s.waitUntilHealthy()
+		require.True(s.t, hasFailedRead.Load())
+		require.NotContains(s.t, machine.getExitErrors(), "clock-leads")
+		machine.setInterceptor(nil)
 	})
 }
