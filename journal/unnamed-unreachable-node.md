@@ -8,10 +8,11 @@ only nodes 1 and 3. Nodes 2 and 4 acknowledged four puts, and all four were abse
 **Cause.** `recover` asked only about the nodes of shards without a majority, so node 6 neither received the fence nor was listed in it. The first recovery had given its replicas higher membership versions
 than those on nodes 2 and 4. This release fences itself when it sees another recovery's topology, but an earlier one adopts it, and its replicas then count as the current ones.
 
-**Fix.** A plan that changes any shard needs every node of the topology to answer or to be named as lost. That includes a node that is starting, and one whose volume may not be mounted.
+**What failed.** In 5531540, a plan that changed any shard needed every node of the topology to answer or to be named as lost. With node 6 named, none of the four keys was absent in two runs.
 
-**Why it is safe.** The change only adds a refusal, before anything is changed. After it, each store of the topology either runs, and is surveyed, or is in the fence, which every release from format version 2 obeys.
-The controller ignores the memberships of a fenced store. A node that only the other side has added is not in the topology.
+The wrong guess was that a refusal cannot lose data. It made the operator name a node that was merely down, and a named node is fenced and erased. Independent checks by a model lost
+[the last readable copy of a record](last-intact-replica-erased.md) that way, in a shard that the plan did not list, and left another shard without a leader after one flipped bit. Guards helped only if the damage was known.
+Those cases need one release and one recovery, and this bug needs two of each, so the change was undone. No release had it.
 
 | Option | Result |
 |---|---|
@@ -19,9 +20,4 @@ The controller ignores the memberships of a fenced store. A node that only the o
 | Ask only about nodes of an earlier release | Rejected: an unreachable node's release is unknown |
 | List the recovered memberships in the topology, and fence every other | Not built: earlier releases record none, and the node would serve until the controller had polled it |
 
-**What remains.** If the second side runs no `recover`, its nodes are the lost nodes of the first, which is a known issue of its own.
-
-**Cost.** `recover` now waits for a node that is down although its shards have a majority. If the operator names it instead, it is rebuilt.
-
-**Tests.** `TestPlanFromSurvey_FencesOrWaitsForEveryStoreThatIsNotRunning` and the mutation `recovery_omits_unreachable_node`. On real processes, the second command of the case above now fails with
-`node 6 is not running`. With node 6 named, none of the four keys was absent in two runs.
+**What remains.** The bug is open, and `test/repro/unnamed_node_of_earlier_release.py` shows it.

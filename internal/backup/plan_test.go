@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,43 +62,6 @@ func TestPlanFromSurvey_ChoosesHigherReplicaIDsThanAllEarlierRecoveries(t *testi
 		second := planMembership(planMembership(nil))
 		require.Greater(t, planMembership(nil).Members[0].ReplicaId, second.NextReplicaId)
 	})
-}
-
-// Node 3 has no replica in this topology, but may have those of a recovery behind a partition.
-func TestPlanFromSurvey_FencesOrWaitsForEveryStoreThatIsNotRunning(t *testing.T) {
-	survivor, unrelated := &nodev1.NodeDescriptor{Id: 1, StoreId: 7}, &nodev1.NodeDescriptor{Id: 3, StoreId: 11, Location: "volume"}
-	topology := &nodev1.Topology{
-		FormatVersion: fenceFormatVersion,
-		Nodes:         []*nodev1.NodeDescriptor{survivor, {Id: 2, StoreId: 9}, unrelated},
-		Shards:        []*nodev1.Placement{{NodeIds: []uint32{1, 2}}},
-	}
-	for name, status := range map[string]*nodev1.NodeStatus{
-		"unreachable": nil,
-		"starting":    {State: nodev1.NodeStatus_STATE_STARTING, Node: unrelated},
-		"unmounted":   {State: nodev1.NodeStatus_STATE_EMPTY, Node: &nodev1.NodeDescriptor{StoreId: 13, Location: "root"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			statuses := map[uint32]*nodev1.NodeStatus{1: {State: nodev1.NodeStatus_STATE_ACTIVE, Node: survivor}}
-			failures := map[uint32]error{2: context.DeadlineExceeded}
-			if status == nil {
-				failures[3] = context.DeadlineExceeded
-			} else {
-				statuses[3] = status
-			}
-			survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Failures: failures, Shards: planner.MergeReports(topology, statuses)})
-			_, err := planFromSurvey(t.Context(), survey, RecoveryOptions{LostNodeIDs: []uint32{2}}, false, nil)
-			require.ErrorIs(t, err, errNodeNotRunning)
-			require.ErrorContains(t, err, "node 3")
-
-			recovery, err := planFromSurvey(t.Context(), survey, RecoveryOptions{LostNodeIDs: []uint32{2, 3}}, false, nil)
-			if status.GetState() == nodev1.NodeStatus_STATE_STARTING {
-				require.ErrorIs(t, err, errNodeStarting)
-				return
-			}
-			require.NoError(t, err)
-			require.Equal(t, []uint64{9, 11}, recovery.lostStoreIDs)
-		})
-	}
 }
 
 func TestListDiscardedStores_OmitsUnseenStoresAndThoseOfAnEarlierRecovery(t *testing.T) {

@@ -103,7 +103,7 @@ type RecoveryOptions struct {
 }
 
 // PlanRecovery finds the shards without a majority of running voters. It changes
-// nothing. If there are any, it waits for every unreachable node, except the lost ones.
+// nothing. It waits for their unreachable voters, except the lost ones.
 func PlanRecovery(ctx context.Context, client *cluster.Client, options RecoveryOptions) (*Recovery, error) {
 	return waitForPlan(ctx, client, options, func(*Recovery) error { return nil })
 }
@@ -241,9 +241,6 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 	if len(recovery.Shards) == 0 {
 		return recovery, nil
 	}
-	if err := checkFenceIsComplete(survey, lostNodeIDs); err != nil {
-		return nil, err
-	}
 	if err := recovery.checkRepairSources(lostNodeIDs); err != nil && !options.DiscardsDamaged {
 		return nil, err
 	}
@@ -330,21 +327,17 @@ func checkNodesAreLost(survey *cluster.Survey, shardID uint32, lostNodeIDs []uin
 		nodeIDs = append(nodeIDs, member.NodeId)
 	}
 	for _, nodeID := range nodeIDs {
-		if err := checkNodeIsRunningOrLost(survey, nodeID, lostNodeIDs); err != nil {
-			return fmt.Errorf("shard %d has no majority, and its %w", shardID, err)
+		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor != nil && !slices.Contains(lostNodeIDs, nodeID) {
+			if err := planner.CheckReplacement(descriptor, survey.Statuses[nodeID]); err != nil {
+				return fmt.Errorf("shard %d has no majority, and the store of its node %d %w, and is not named as lost: %w", shardID, nodeID, errNodeNotRunning, err)
+			}
+		}
+		mayReturn := survey.Failures[nodeID] != nil || survey.Statuses[nodeID].GetState() == nodev1.NodeStatus_STATE_STARTING
+		if mayReturn && !slices.Contains(lostNodeIDs, nodeID) {
+			return fmt.Errorf("shard %d has no majority, and its node %d %w: start that node, or name it as lost", shardID, nodeID, errNodeNotRunning)
 		}
 	}
 	return nil
-}
-
-// checkFenceIsComplete refuses while a store would neither receive the fence nor be listed in it. That store may have replicas
-// of another recovery, which outrank those of the running shards, and an earlier release stops only if the fence lists it.
-func checkFenceIsComplete(survey *cluster.Survey, lostNodeIDs []uint32) error {
-	var failures []error
-	for _, descriptor := range survey.Topology.Nodes {
-		failures = append(failures, checkNodeIsRunningOrLost(survey, descriptor.Id, lostNodeIDs))
-	}
-	return errors.Join(failures...)
 }
 
 // checkRepairSources refuses to fence a voter that may have the last readable records of a shard that keeps its majority.
@@ -359,22 +352,6 @@ func (r *Recovery) checkRepairSources(lostNodeIDs []uint32) error {
 					"nothing was changed: start that node, or add --discard-damaged", index, member.NodeId)
 			}
 		}
-	}
-	return nil
-}
-
-// checkNodeIsRunningOrLost returns errNodeNotRunning if the node's store could return, and is not named as lost.
-func checkNodeIsRunningOrLost(survey *cluster.Survey, nodeID uint32, lostNodeIDs []uint32) error {
-	if slices.Contains(lostNodeIDs, nodeID) {
-		return nil
-	}
-	if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor != nil {
-		if err := planner.CheckReplacement(descriptor, survey.Statuses[nodeID]); err != nil {
-			return fmt.Errorf("node %d %w with its store, and is not named as lost: %w", nodeID, errNodeNotRunning, err)
-		}
-	}
-	if survey.Failures[nodeID] != nil || survey.Statuses[nodeID].GetState() == nodev1.NodeStatus_STATE_STARTING {
-		return fmt.Errorf("node %d %w: start that node, or name it as lost", nodeID, errNodeNotRunning)
 	}
 	return nil
 }

@@ -94,11 +94,6 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery")},
 	},
 	{
-		name:         "recovery_omits_unreachable_node",
-		replacements: []replacement{{"internal/backup/recover.go", "return errors.Join(failures...)", "return nil"}},
-		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_FencesOrWaitsForEveryStoreThatIsNotRunning"}},
-	},
-	{
 		name:         "restores_of_future_backup_share_versions",
 		replacements: []replacement{{"internal/backup/manifest.go", " + uint64(ageMicros)%VersionGap", ""}},
 		tests:        []testName{{"internal/backup", "TestComputeVersionGap_SeparatesTwoRestoresOfABackupOfAnyAge"}},
