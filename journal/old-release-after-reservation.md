@@ -12,3 +12,6 @@ Refusing every such node was rejected: one that returned to the older release wi
 **Cost.** None. Such a node could never install a snapshot.
 
 **Test.** `TestPlanner_AdoptsNoEmptyNodeBelowReservedFormatVersion`. Without the fix the node joins.
+
+**A later failure was the script's.** It took the first write of the topology for the reservation, but that write can now record a location. The node then fails before the reservation, and `status` shows it as `empty`
+with the advice to run `node replace`, because its release reports no location.
