@@ -1,4 +1,4 @@
-"""Promise C17 (docs/operations.md, Automatic repair): a dead node that returns erases its removed replicas and takes shards again,
+"""Promise (docs/operations.md, Automatic repair): a dead node that returns erases its removed replicas and takes shards again,
 and the controller calls a node that it cannot reach through another one.
 
 Six nodes, five replicas. One node is down until it is dead and replaced. It returns with one cut link, that to the controller. Then

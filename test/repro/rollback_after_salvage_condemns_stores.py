@@ -1,4 +1,4 @@
-"""docs/operations.md: "A node can return to an earlier release of the same format version at any time."
+"""Promise: a rollback within one format version keeps every intact shard.
 
 One bit flips in the block with the applied state of shard 4, on each of three replicas, or with --single on the only one. Writes to the
 other shards make the nodes salvage that table. The nodes then run release 651ab25, and this release again.
