@@ -26,8 +26,8 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// releasedCommits has the released commit of each format version, from 1, which is release 1.0.0.
-var releasedCommits = []string{"9f1453e", "cd3bed9", "1e4daa5", "651ab25"}
+// releasedCommits has the released commits of each format version, from 1, which is release 1.0.0.
+var releasedCommits = [][]string{{"9f1453e"}, {"cd3bed9"}, {"1e4daa5"}, {"651ab25", "504bdeb"}}
 
 // firstReleaseInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
@@ -110,9 +110,11 @@ func getStoreID(t *testing.T, c *clustertest.Cluster, nodeID uint32) (storeID ui
 }
 
 func TestExternalUpgrade_RollsFromEachReleaseUnderLoad(t *testing.T) {
-	for index, commit := range releasedCommits {
+	for index, commits := range releasedCommits {
 		version := uint32(index + 1)
-		t.Run(fmt.Sprint("v", version), func(t *testing.T) { requireRollingUpgrade(t, buildReleasedBinary(t, commit), version) })
+		for _, commit := range commits {
+			t.Run(fmt.Sprintf("v%d_%s", version, commit), func(t *testing.T) { requireRollingUpgrade(t, buildReleasedBinary(t, commit), version) })
+		}
 	}
 }
 

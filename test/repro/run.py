@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 OUTPUT_DIRECTORY = pathlib.Path("bin/repro").resolve()
-RELEASED_COMMITS = ("9f1453e", "cd3bed9", "651ab25")
+RELEASED_COMMITS = ("9f1453e", "cd3bed9", "1e4daa5", "651ab25", "504bdeb")
 PASSED = "passed"
 VERDICTS = {0: PASSED, 1: "failed as expected", 2: "setup failed"}
 TIMEOUT_S = 240
