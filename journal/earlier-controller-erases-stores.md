@@ -6,11 +6,28 @@
 
 **Cause.** Only this release compares a fenced store, and only its nodes refuse an erasure without a comparison.
 
-**Fix.** A fenced store of 651ab25 is kept until its node is upgraded, as those of older releases already were. In the reported case all four stores stay, and a repeated `recover` after the upgrade restores the credit.
+**First fix.** A fenced store of 651ab25 is kept until its node is upgraded. Further checks by a model found three other ways for such a node to become the controller: it starts empty, it runs as damaged
+during `recover`, or a survivor returns to that release. Each ended with no kept store, and a balance of 10 instead of 61.
 
-**What remains.** A node of 651ab25 that starts empty, or a survivor that returns to that release, still erases them, which is a known issue. Both releases report format version 4, so the controller cannot exclude it.
-A new format version would not help either: it is raised only once every node supports it, and the lost nodes do not.
+**Wrong guess.** We concluded that no version could exclude the old controller, because the cluster's format version rises only when all nodes support it. But the plan has a version of its own,
+and every release since 1.0.0 does nothing with a plan above version 1.
 
-**Cost.** A lost node of 651ab25 is rebuilt only after its upgrade.
+**Fix.** A plan in which a node has a lost store has version 2, from the write that adds the fence. The controller returns to version 1 once there is no such node and all nodes serve, so a
+cluster that was once recovered still upgrades and rolls back as before. `status` and the commands name a metadata leader that refuses the plan.
 
-**Tests.** `TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease` and the mutation `lost_node_of_earlier_release_rebuilt`.
+| Option | Result |
+|---|---|
+| Adopt a node of an earlier release only while no store is kept | Rejected: it misses a rollback, and a metadata voter that was down during `recover` |
+| Give a lost store another recorded location, so that the old controller waits for `node replace` | Rejected: the releases of formats 1 to 3 know no locations |
+| Keep the metadata leadership away from old nodes | Rejected: the old node's own code decides when it campaigns |
+| Raise the plan's version | Chosen |
+
+**Safety.** A controller acts only on a plan that it has read after its polls. So it never sees a fenced store together with a plan from before the fence, unless it leads the lost metadata group.
+No election, membership or stored record changes.
+
+**Limit.** A recovery on nodes of an earlier release is protected only once a controller of this release has run. A directory that was moved aside is not protected after its node has been rebuilt.
+
+**Cost.** While an earlier release leads the metadata group in that period, nothing is repaired or moved. That includes 504bdeb. Shards keep serving, and an upgrade of that node ends it.
+
+**Tests.** `TestExternalRecover_StopsTheControllerOfAnEarlierRelease` with the binary of 651ab25, `TestPlanner_KeepsTheLostStoreFormatUntilEveryNodeServes`, and the mutations
+`fence_readable_by_earlier_controller` and `lost_node_of_earlier_release_rebuilt`.

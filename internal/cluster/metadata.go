@@ -14,10 +14,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const (
-	planKey           = "plan"
-	planFormatVersion = 1
-)
+const planKey = "plan"
 
 // errConflict means that another writer changed a metadata record first.
 var errConflict = errors.New("metadata record changed concurrently")
@@ -81,14 +78,14 @@ func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, 
 	if err := plan.UnmarshalVT(record.Value); err != nil {
 		return storedPlan{}, fmt.Errorf("decode plan: %w", err)
 	}
-	if plan.FormatVersion > planFormatVersion {
-		return storedPlan{}, fmt.Errorf("plan has format version %d, expected %d: %w", plan.FormatVersion, planFormatVersion, disk.ErrNewerFormat)
+	if plan.FormatVersion > planner.LostStorePlanFormatVersion {
+		return storedPlan{}, fmt.Errorf("plan has format version %d, expected %d: %w", plan.FormatVersion, planner.LostStorePlanFormatVersion, disk.ErrNewerFormat)
 	}
 	return storedPlan{plan, bytes.Clone(record.Value), record.Version}, nil
 }
 
 func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
-	plan := &adminv1.Plan{FormatVersion: planFormatVersion, Topology: m.node.LoadTopology()}
+	plan := &adminv1.Plan{FormatVersion: planner.BasePlanFormatVersion, Topology: m.node.LoadTopology()}
 	if plan.Topology == nil {
 		return storedPlan{}, errors.New("node has no topology")
 	}
@@ -100,6 +97,7 @@ func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
 }
 
 func (m metadata) storePlan(ctx context.Context, plan *adminv1.Plan, expectedVersion uint64) (storedPlan, error) {
+	planner.RaisePlanFormat(plan)
 	value, err := plan.MarshalVT()
 	if err != nil {
 		return storedPlan{}, err

@@ -150,6 +150,7 @@ func (c *Client) SampleStatus(ctx context.Context) (*Status, error) {
 	c.resolveLeaderChanges(ctx, survey, earlier)
 	status := survey.GetStatus()
 	status.rankByRate(earlier, elapsed)
+	c.reportStoppedController(ctx, status)
 	return status, ctx.Err()
 }
 

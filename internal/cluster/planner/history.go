@@ -127,7 +127,7 @@ func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescrip
 		}
 	}
 	if status.OmitsLastWrites() {
-		return errors.New("the store is kept until the node is upgraded, because the controller of its release would erase the other lost stores")
+		return errors.New("the store is kept until the node is upgraded, because its release cannot be the controller while a store is lost")
 	}
 	if len(shardIDs) == 0 {
 		return nil

@@ -37,6 +37,8 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	formatVersion, reservedVersion := p.proposeFormatVersions()
 	hasChanged = hasChanged || formatVersion > format.GetVersion(p.plan.Topology) || reservedVersion > format.GetReservedVersion(p.plan.Topology)
 	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
+	planFormatVersion := p.proposePlanFormat()
+	hasChanged = hasChanged || planFormatVersion != p.plan.FormatVersion
 	var finished []uint32
 	exchanged := make(map[uint32]*nodev1.Placement)
 	if !now.Before(p.nextPublishTime) {
@@ -58,6 +60,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	}
 	p.nextPublishTime = now.Add(publishDelayPerNode * time.Duration(len(descriptors)))
 	plan := p.plan.CloneVT()
+	plan.FormatVersion = planFormatVersion
 	plan.Topology.Version++
 	plan.Topology.Nodes = descriptors
 	plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = formatVersion, reservedVersion
