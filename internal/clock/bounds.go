@@ -74,9 +74,24 @@ func (r *Readings) GetBounds(ownID uint32, voters []Voter) Bounds {
 	bounds := Bounds{PendingSlew: r.reference - r.steady, LacksMajority: readingCount < quorum}
 	if rank := min(quorum, len(lower)); rank > 0 {
 		// Times are rounded down to milliseconds, so the start is rounded up.
-		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, upper[rank-1]-r.Offset+1
+		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, max(upper[rank-1], r.getMaxStepTarget(lower[0]))-r.Offset+1
 	}
 	return bounds
+}
+
+// getMaxStepTarget returns the latest time to which a clock at offset can step if other nodes fail: that of a
+// clock which disagrees with it, but not with cluster time. It covers the time until Cluster.limitLead has set that clock back.
+func (r *Readings) getMaxStepTarget(offset int64) int64 {
+	latest := r.steady
+	for _, peer := range r.peers {
+		if IsAgreement(peer.MinOffset, r.Offset) {
+			latest = max(latest, peer.MinOffset)
+		}
+	}
+	if IsAgreement(latest, offset) {
+		return offset
+	}
+	return latest
 }
 
 // GetMaxExpiry returns the Bounds.Expiry that results if the voters without a reading return with the latest clock.

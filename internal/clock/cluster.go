@@ -18,6 +18,9 @@ const (
 	// MinStepBackMs is the smallest step back of a steady clock. Peers could not tell a smaller one from delay.
 	MinStepBackMs = 1_000
 
+	// maxLeadMs is the lead over a peer to which a steady clock steps back. It does so MinStepBackMs before the two disagree.
+	maxLeadMs = MaxDeviationMs - 2*MinStepBackMs
+
 	// updateIntervalMs separates two calls of UpdateOffsets.
 	updateIntervalMs = 100
 	// slewUpdateCount is the number of updates per millisecond of slew.
@@ -65,8 +68,10 @@ type Cluster struct {
 	// mutex guards the fields below, and the stores to the offsets.
 	mutex                      sync.Mutex
 	updateCount, outvotedCount int
-	reportedOffsets            map[uint32]int64
-	store                      SteadyStore
+	// excessLeadCount counts the consecutive updates in which limitLead has found a step due.
+	excessLeadCount int
+	reportedOffsets map[uint32]int64
+	store           SteadyStore
 }
 
 // NewCluster returns a Cluster that has no time yet.
@@ -128,7 +133,7 @@ func (c *Cluster) AcceptWallClock(wallOffset int64) {
 	if steady, isStarted := c.GetSteadyOffset(); !isStarted || wallOffset > steady || wallOffset <= steady-MinStepBackMs {
 		c.setSteadyOffset(wallOffset)
 	}
-	c.outvotedCount = 0
+	c.outvotedCount, c.excessLeadCount = 0, 0
 }
 
 // UpdateOffsets runs every updateIntervalMs.
@@ -145,12 +150,13 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 	if c.updateCount++; c.updateCount%slewUpdateCount == 0 && IsAgreement(steady, samples.Wall) {
 		steady += max(-1, min(samples.Wall-steady, 1))
 	}
-	median, isDecided := samples.selectSteadyMedian(append(samples.PeerSteady, steady))
+	median, isDecided := samples.selectSteadyMedian(append(slices.Clip(samples.PeerSteady), steady))
 	if !isDecided || IsAgreement(steady, median) {
 		c.outvotedCount = 0
 	} else if c.outvotedCount++; c.outvotedCount >= outvotedUpdateCount {
 		steady, c.outvotedCount = median, 0
 	}
+	steady = c.limitLead(steady, median, isDecided, samples.PeerSteady)
 	c.setSteadyOffset(steady)
 	if !isDecided || c.outvotedCount > 0 {
 		c.readings.Store(nil)
@@ -161,6 +167,23 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		readings.reference = max(steady, samples.Wall)
 	}
 	c.readings.Store(readings)
+}
+
+// limitLead returns the steady clock, set back if it is about to disagree with a peer although both agree with the median.
+// If the nodes between them failed, that peer would step forward and shorten TTLs. The result is never before the median.
+func (c *Cluster) limitLead(steady, median int64, isDecided bool, peerSteady []int64) int64 {
+	limit := steady
+	for _, peer := range peerSteady {
+		if IsAgreement(peer, median) {
+			limit = min(limit, max(peer+maxLeadMs, median))
+		}
+	}
+	if !isDecided || !IsAgreement(steady, median) || limit > steady-MinStepBackMs {
+		c.excessLeadCount = 0
+	} else if c.excessLeadCount++; c.excessLeadCount >= outvotedUpdateCount {
+		steady, c.excessLeadCount = limit, 0
+	}
+	return steady
 }
 
 func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {

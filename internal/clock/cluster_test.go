@@ -127,3 +127,25 @@ func TestCluster_StartsFromItsFormerClockUpToTheMedian(t *testing.T) {
 		require.Equal(t, expected, steady)
 	}
 }
+
+func TestCluster_StepsBackBeforeItDisagreesWithAPeerThatAgreesWithTheMedian(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerSteady []int64
+		expected   int64
+	}{
+		"the peer disagrees":               {[]int64{-12_000, -12_000, -6000, 0}, -4000},
+		"the peer is about to disagree":    {[]int64{-9000, -5000, -5000, 0}, -1000},
+		"the step would be too small":      {[]int64{-8999, -5000, -5000, 0}, 0},
+		"the median limits the step":       {[]int64{-12_000, -3000, -3000, 0}, -3000},
+		"the peer has missed a step":       {[]int64{-9900, -9900, 0, 0}, 0},
+		"the peer is about to be outvoted": {[]int64{-17_000, -6000, -6000, 0}, 0},
+	} {
+		c := startCluster()
+		repeatUpdate(c, outvotedUpdateCount-1, 0, test.peerSteady...)
+		steady, _ := c.GetSteadyOffset()
+		require.Zero(t, steady, name)
+		repeatUpdate(c, 1, 0, test.peerSteady...)
+		steady, _ = c.GetSteadyOffset()
+		require.Equal(t, test.expected, steady, name)
+	}
+}

@@ -7,6 +7,16 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "ttl_ignores_opposite_clock",
+		replacements: []replacement{{"internal/clock/bounds.go", "IsAgreement(latest, offset)", "true"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByClocksOnBothSidesOfClusterTime")},
+	},
+	{
+		name:         "clock_lead_is_unlimited",
+		replacements: []replacement{{"internal/clock/cluster.go", "steady = c.limitLead(steady, median, isDecided, samples.PeerSteady)", ""}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByClocksOnBothSidesOfClusterTime")},
+	},
+	{
 		name:         "voter_change_delays_no_expiry",
 		replacements: []replacement{{"internal/shard/expiry_delay.go", "delayMs <= 0", "true"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByAChangeOfVoters")},
