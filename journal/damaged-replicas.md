@@ -71,7 +71,7 @@ The risk of a copy is its age, because a crash or an earlier release updates onl
 Fetching the topology from a peer was rejected: its addresses are in that file, and the node's own copy may have a fence that no running peer knows. Treating all replicas as unloaded after damage to the MANIFEST
 would copy the whole node for one bit. A search for the flipped bit would use up the only checksum.
 
-**Cost.** One more sync per MANIFEST record, and two per topology. Neither is on the path of a commit. Damage to both the checksum and the content of a small file still condemns the store.
+**Cost.** One more sync per MANIFEST record, and two per topology. Neither is on the path of a commit. Damage to both the checksum and the content of a small file condemned the store until the copies got [stamps](zeroed-metadata.md).
 
 **Tests.** `TestBitFlips_InTheFramesAndMetadataOfAllNodesCondemnNoStore`, `TestOpen_RestoresTheManifestAndTheFormatFileFromTheirCopies`, `TestOpen_ReadsTheCopyOfADamagedSummary` and `TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent`.
 

@@ -40,8 +40,6 @@ func (w *worker) applyDamage(hosted *hostedReplica) {
 	}
 	if hosted.SetDamaged(isDamaged); isDamaged {
 		s.logger.Error("the replica is damaged, and will be repaired from its peers", "shard", hosted.GetShard())
-		// The damaged block may have the applied state, which a restart needs.
-		hosted.space.dueIndex = hosted.GetAppliedIndex()
 		wakeup.Signal(s.repairWakeup)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -112,7 +113,8 @@ func (d directory) eraseStore() error {
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
 		return err
 	}
-	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix, damagedName, clockLeadsName, formerNodesName); err != nil {
+	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix,
+		identityName+disk.TemporarySuffix, topologyName+disk.TemporarySuffix, damagedName, clockLeadsName, formerNodesName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)
@@ -166,6 +168,10 @@ func (d directory) loadIdentity() (*nodev1.Identity, error) {
 	return nil, nil
 }
 
+// lostStateReason is part of the reason with which release 651ab25 condemns a store for one shard's lost state.
+// Each start repeats that check, so the record is not needed. See journal/rollback-after-salvage.md.
+const lostStateReason = ", but the tables have replica 0: "
+
 // checkDamage returns disk.ErrCorrupt if an earlier process found damage.
 func (d directory) checkDamage() error {
 	reason, err := disk.ReadFile(d.fs, d.joinPath(damagedName), fileFormatVersion)
@@ -173,6 +179,9 @@ func (d directory) checkDamage() error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if bytes.Contains(reason, []byte(lostStateReason)) {
+		return d.removeFiles(damagedName)
 	}
 	return fmt.Errorf("found before this start: %s: %w", reason, disk.ErrCorrupt)
 }

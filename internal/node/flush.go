@@ -153,12 +153,13 @@ func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 	var others []*hostedReplica
 	for index, hosted := range w.replicas {
 		state := &hosted.flush
-		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex || state.isHeld && state.request == nil ||
+		isDue := state.request != nil || s.engine.MayLackState(hosted.span)
+		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex && !isDue || state.isHeld && state.request == nil ||
 			state.done != nil || w.now < state.retryTime || (s.config.HoldFlush != nil && s.config.HoldFlush(hosted.GetShard())) {
 			continue
 		}
 		hasTurn := (uint64(index)-firstPhase)%phaseCount < turnCount
-		if hasTurn || state.request != nil || f.isLarge(state.usage) || slices.Contains(pinning, hosted.GetShard()) {
+		if hasTurn || isDue || f.isLarge(state.usage) || slices.Contains(pinning, hosted.GetShard()) {
 			selected = append(selected, hosted)
 		} else {
 			others = append(others, hosted)

@@ -112,6 +112,11 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/logstore", "TestGetRoom_ReturnsWithAMoveWhileAnExtendedSegmentIsActive"}},
 	},
 	{
+		name:         "idle_replica_keeps_damaged_state",
+		replacements: []replacement{{"internal/node/flush.go", " || s.engine.MayLackState(hosted.span)", ""}},
+		tests:        []testName{nameSimulationTest("TestDamagedState_OfAnIdleShardIsWrittenAgainBeforeARestart")},
+	},
+	{
 		name:         "salvage_needs_the_state",
 		replacements: []replacement{{"internal/storage/engine/salvage.go", "isStateLost := errors.Is(err, ErrDamaged)", "isStateLost := false"}},
 		tests:        []testName{{"internal/storage/engine", "TestSalvage_WithoutAReadableStateKeepsTheRecordsAndTheDamage"}},
@@ -123,7 +128,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "outdated_copy_restores_file",
-		replacements: []replacement{{"internal/storage/disk/copy.go", "!bytes.Equal(data[checksumSize:], copied[checksumSize:])", "false"}},
+		replacements: []replacement{{"internal/storage/disk/copy.go", "!hasContent(fs, path+TemporarySuffix, encodeStamp(copied))", "false"}},
 		tests:        []testName{{"internal/storage/disk", "TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent"}},
 	},
 	{

@@ -1,8 +1,10 @@
 package disk_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -25,6 +27,30 @@ func TestRestoreFromCopy_UsesOnlyACopyOfTheSameContent(t *testing.T) {
 				require.Equal(t, payload, string(restored))
 			} else {
 				require.ErrorIs(t, err, disk.ErrCorrupt)
+			}
+		}
+	}
+}
+
+func TestRestoreFromCopy_RestoresAnErasedFileUnlessItWasReplaced(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		for _, size := range []int{0, 14} {
+			fs := newDiskWithFile(t, "copied").Mount()
+			require.NoError(t, disk.UpdateCopy(fs, testPath))
+			if isReplaced {
+				require.NoError(t, disk.WriteFile(fs, testPath, 2, []byte("newest")))
+			}
+			// The second round needs the stamp after a restoration.
+			for range 2 {
+				file, err := fs.Create(testPath, vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				_, err = file.Write(make([]byte, size))
+				require.NoError(t, errors.Join(err, file.Close()))
+				isRestored, err := disk.RestoreFromCopy(fs, testPath)
+				require.NoError(t, err)
+				require.Equal(t, !isReplaced, isRestored)
+				restored, _ := disk.ReadFile(fs, testPath, 2)
+				require.Equal(t, isRestored, string(restored) == "copied")
 			}
 		}
 	}

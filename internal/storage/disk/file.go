@@ -39,7 +39,10 @@ func WriteFile(fs FS, path string, version uint32, payload []byte) error {
 
 // ReplaceFile is WriteFile for data that has its own checksum and version.
 func ReplaceFile(fs FS, path string, data []byte) error {
-	temporaryPath := path + TemporarySuffix
+	return replaceFileThrough(fs, path, path+TemporarySuffix, data)
+}
+
+func replaceFileThrough(fs FS, path, temporaryPath string, data []byte) error {
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)

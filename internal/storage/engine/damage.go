@@ -54,6 +54,13 @@ func (e *Engine) GetDamage() map[uint32]string {
 	return e.damage.descriptions
 }
 
+// MayLackState reports whether damage may have hit the shard's state key. A restart needs that key,
+// so a loaded replica must flush even without new entries.
+func (e *Engine) MayLackState(span keyspace.Span) bool {
+	owner := e.findShard(span.StateKey)
+	return owner != nil && owner.mayLackState.Load()
+}
+
 func (e *Engine) hasDamagedTable(owner *shard) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -80,6 +87,7 @@ func (e *Engine) addDamagedTable(owner *shard, name string, cause error) {
 	e.damage.tables[name] = owner
 	e.mutex.Unlock()
 	if wakeup.Signal(e.damage.wakeup); isNew {
+		owner.mayLackState.Store(true)
 		e.options.Logger.Error("a table is damaged", "shard", owner.span.Shard, "table", name, "error", cause.Error())
 	}
 }

@@ -129,6 +129,7 @@ func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) erro
 	}
 	for _, staged := range flushes {
 		staged.writer.paths = nil
+		staged.shard.mayLackState.Store(false)
 		e.removeUnreadableKeys(staged.shard, staged.request.Table)
 		e.setExpiryState(staged.shard, staged.histogram, staged.request.State)
 	}

@@ -117,6 +117,7 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	if err := e.replaceSpan(ctx, shard, writer); err != nil {
 		return err
 	}
+	shard.mayLackState.Store(false)
 	e.setExpiryState(shard, histogram, state)
 	if e.getLostRanges(i.span.Shard) != nil {
 		e.setLostRanges(i.span.Shard, nil)

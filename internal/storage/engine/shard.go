@@ -40,6 +40,9 @@ type shard struct {
 	// discardableHitCount counts the lookups of discardable records since the last flush.
 	discardableHitCount atomic.Uint64
 
+	// mayLackState is set from a finding of damage until a flush or an installation has written the state key.
+	mayLackState atomic.Bool
+
 	// unmergedBytes counts what flushes have written since the last rewrite or installation, or since Open.
 	unmergedBytes atomic.Uint64
 

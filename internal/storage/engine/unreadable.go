@@ -79,7 +79,8 @@ func (e *Engine) runRereads() {
 
 func (e *Engine) rereadTable(name string, previous readFailure) {
 	var err error
-	if e.findTableOwner(name) != nil {
+	owner := e.findTableOwner(name)
+	if owner != nil {
 		err = e.readWholeFile(e.fs.PathJoin(e.options.Directory, name))
 	}
 	isFailing, hasFailed, delay := errors.Is(err, syscall.EIO), previous.err != nil, min(4*previous.delay, maxRereadDelay)
@@ -91,6 +92,7 @@ func (e *Engine) rereadTable(name string, previous readFailure) {
 	}
 	e.mutex.Unlock()
 	if isFailing && !hasFailed {
+		owner.mayLackState.Store(true)
 		e.options.Logger.Error("a table is unreadable", "table", name, "error", err)
 	}
 	if isFailing != hasFailed {

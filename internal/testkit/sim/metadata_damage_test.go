@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -37,5 +39,34 @@ func TestBitFlips_InTheFramesAndMetadataOfAllNodesCondemnNoStore(t *testing.T) {
 			s.startNodes()
 			require.Equal(s.t, value, s.readValue(key))
 		}
+	})
+}
+
+func TestZeroedMetadata_OfAllNodesCondemnsNoStore(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.waitUntilHealthy()
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		for _, machine := range s.nodes {
+			for _, name := range []string{"/identity", "/topology", "/tables/FORMAT"} {
+				file, err := machine.getDisk().Mount().Create(dataDirectory+name, vfs.WriteCategoryUnspecified)
+				require.NoError(s.t, err)
+				_, err = file.Write(make([]byte, 64))
+				require.NoError(s.t, errors.Join(err, file.Close()))
+			}
+		}
+		s.startNodes()
+		s.waitUntilHealthy()
+	})
+}
+
+func TestStart_RepeatsTheCheckForWhichAnEarlierReleaseCondemnsASalvagedStore(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		for _, machine := range s.nodes {
+			reason := []byte("shard 1: the log has replica 1, but the tables have replica 0: corrupt data")
+			require.NoError(s.t, disk.WriteFile(machine.getDisk().Mount(), dataDirectory+"/damaged", 1, reason))
+		}
+		s.startNodes()
+		s.waitUntilHealthy()
 	})
 }

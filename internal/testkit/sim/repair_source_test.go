@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // The intact replica has not stored the commit of an idle shard's last entry, which the others have flushed and released.
@@ -36,4 +39,54 @@ func TestUnreadableState_IsRepairedFromASourceThatLacksTheCommitIndex(t *testing
 			})
 		})
 	}
+}
+
+// Stale reads find the damage without a new entry, and no replica can be repaired.
+func TestDamagedState_OfAnIdleShardIsWrittenAgainBeforeARestart(t *testing.T) {
+	options := newDamageOptions()
+	options.engineTuning.Level0Depth = 1000
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		const idleShard, busyShard = 2, 1
+		s.stopWorkload()
+		flushIdleShard := func() {
+			for index := range int(2 * s.options.replayBudget / storedValueSize) {
+				s.putRecord(busyShard, index)
+			}
+		}
+		flushIdleShard()
+		intact := s.putRecord(idleShard, 0)
+		flushIdleShard()
+		// The first and the last block of a new table are cached, so the damaged record has a neighbor on each side.
+		var records []storedRecord
+		transaction := &onelogv1.Request{Idempotency: &onelogv1.Idempotency{Key: []byte("records")}}
+		for index := range 3 {
+			record := storedRecord{fmt.Appendf(nil, "{%s}/%d", intact.key, index), newRandomValue(idleShard, 1+index)}
+			records, transaction.Operations = append(records, record), append(transaction.Operations, newPut(record.key, record.value).Operations...)
+		}
+		s.applyRequest(transaction)
+		lost := records[1]
+		flushIdleShard()
+		var reads sync.WaitGroup
+		var flip flippedBit
+		for _, machine := range s.nodes {
+			flip = machine.flipBitInValue(isTableFile, lost.value)[0]
+			require.NoError(s.t, machine.getDisk().FlipBit(flip.path, 8*20))
+		}
+		for _, machine := range s.nodes {
+			reads.Go(func() { machine.sendRequest(newGet(lost.key, stale), time.Second) })
+		}
+		reads.Wait()
+		time.Sleep(5 * time.Second)
+		for _, machine := range s.nodes {
+			require.NotEmpty(s.t, findReplica(machine.requireStatus(), idleShard).Damage)
+		}
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
+		s.requireRecords([]storedRecord{intact})
+
+		for _, bitIndex := range []int64{flip.bitIndex, 8 * 20} {
+			require.NoError(s.t, s.nodes[len(s.nodes)-1].getDisk().FlipBit(flip.path, bitIndex))
+		}
+		s.scrubUntilRepaired()
+	})
 }
