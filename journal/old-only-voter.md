@@ -22,15 +22,14 @@ Only the last one was built.
 
 ## Cost
 
-Requests test one more flag. A shard that a release before format version 4 has recovered to one voter has no recovery origin, so it refuses reads until it has a second voter or the count is 1.
+Requests test one more flag. The rule first recognized a recovery by its origin, which the releases before format version 4 do not set. A shard that they had recovered to one voter therefore refused reads and `backup`,
+until `set-replicas 1` or `node replace`. That regression is fixed: the recovery of every release raises the membership version by at least 65,536, and the rule now tests that.
 
 ## What remains
 
-- R and all nodes that it reaches have missed the rise of the count. R then serves reads and writes, as `test/repro/old_only_voter_serves.py` shows. Their state is that of a cluster whose count is still 1 and whose other nodes are down.
-  Refusing it would make every shard with one replica wait for a majority of the metadata group after a start. That was not built, and it would not help a directory from a cluster of one node.
-- The recovery origin outlives later changes. An old disk that is the only voter of a recovered shard still answers reads. This was found on paper.
-- R still leads its old membership until a node with a later sighting condemns its store. The rule covers neither backups nor the metadata group, and neither was tested.
+R still served while all nodes that it reached had missed the rise of the count, and after a recovery. It also led its old membership. [A later fix](old-only-voter-beside-outdated-nodes.md) keeps it inactive.
+This rule stays for a topology that arrives after the activation.
 
 ## Tests
 
-`TestMissedPromotions_LetNoFormerOnlyVoterAnswer` is the simulation of the find, and detects the mutation `old_only_voter_answers`. The script of the find gets a refusal.
+`TestMissedPromotions_LetNoFormerOnlyVoterAnswer` is the simulation of the find. `TestOnlyVoter_AnswersBelowItsReplicaCountOnlyAfterARecovery` detects the regression and the mutation `old_only_voter_answers`.

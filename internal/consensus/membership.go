@@ -78,13 +78,6 @@ func (g *Group) SetReplicaCount(replicaCount int) {
 // count, as after a recovery. Such a shard serves reads and changes its membership, but takes no writes.
 func (g *Group) LacksWriteQuorum() bool { return g.lacksWriteQuorum }
 
-// MayBeOldOnlyVoter reports an only voter whose shard has more replicas in the topology, although no recovery has removed them.
-// Its disk may be from before they were added, and neither its comparison nor its reads ask another node.
-func (g *Group) MayBeOldOnlyVoter() bool {
-	return g.lacksWriteQuorum && g.membership.Origin == nil &&
-		!slices.ContainsFunc(g.members, func(other member) bool { return !other.isLearner && other.id != g.id })
-}
-
 func (g *Group) requireLinks() {
 	for index := range g.members {
 		if link := g.members[index].link; link != nil {

@@ -41,8 +41,7 @@ func (g *Group) listNonWitnesses(membership *nodev1.Membership, hasAllAnswers bo
 // hasLostOnlyCopy reports a certain loss on a shard's only voter, which only an operator can accept.
 func (g *Group) hasLostOnlyCopy() bool {
 	a := &g.activation
-	isOtherVoter := func(m *nodev1.Member) bool { return !m.Learner && m.ReplicaId != g.id }
-	return a.tailLoss == logstore.TailLossCertain && !a.hasCompared && !slices.ContainsFunc(a.comparison.memberships[0].Members, isOtherVoter)
+	return a.tailLoss == logstore.TailLossCertain && !a.hasCompared && !g.hasOtherVoter(a.comparison.memberships[0])
 }
 
 func describeNonWitnesses(voters []*nodev1.Member) string {

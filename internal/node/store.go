@@ -53,6 +53,7 @@ type store struct {
 	scanJobs        chan readJob
 	repairWakeup    chan struct{}
 	topologyQueries topologyQueries
+	voterSearch     voterSearch
 	monitor         *monitor
 	health          health
 	space           spaceMonitor
@@ -112,6 +113,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)
 	s.monitor = newMonitor(s)
+	s.voterSearch.wakeup = make(chan struct{}, 1)
 	s.space.initialize()
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))
@@ -137,6 +139,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.transport.Start()
 	s.startJob(s.confirmAddress)
 	s.startJob(s.pollTopologies)
+	s.startJob(s.runVoterSearch)
 	s.startJob(s.watchClientAddress)
 	s.startJob(s.monitor.run)
 	s.startJob(s.monitorSpace)

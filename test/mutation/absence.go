@@ -82,11 +82,6 @@ var absenceMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestMissedRebuild_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
 	},
 	{
-		name:         "old_only_voter_answers",
-		replacements: []replacement{{"internal/shard/task.go", "s.MayBeOldOnlyVoter()", "false"}},
-		tests:        []testName{{"internal/testkit/sim", "TestMissedPromotions_LetNoFormerOnlyVoterAnswer"}},
-	},
-	{
 		name:         "marker_outlives_repair",
 		replacements: []replacement{{"internal/node/repair.go", "w.store.config.Marker.ClearCurrent(t.shard)", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},

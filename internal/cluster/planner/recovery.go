@@ -9,7 +9,7 @@ import (
 
 // RecoveryGap exceeds the changes of a membership, or of the topology, that a lost majority can
 // have committed without a survivor. A recovery raises their versions by at least that.
-const RecoveryGap = 1 << 16
+const RecoveryGap = nodev1.RecoveryGap
 
 // IsSuperseded reports whether topologyVersion comes from a recovery that was to replace the
 // metadata group whose plan has planVersion. That plan may have advanced since.

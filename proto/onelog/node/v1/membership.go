@@ -24,6 +24,13 @@ func (x *Membership) countVoters() (voterCount int) {
 	return voterCount
 }
 
+// RecoveryGap is the least amount by which a recovery of any release raises a version.
+const RecoveryGap = 1 << 16
+
+// IsRecovered reports whether a recovery has created the membership or a predecessor of it.
+// Origin does not show that, because the releases before format version 4 do not set it.
+func (x *Membership) IsRecovered() bool { return x.GetVersion() >= RecoveryGap }
+
 // HasWriteQuorum reports whether the quorum is at least a majority of replicaCount.
 func (x *Membership) HasWriteQuorum(replicaCount int) bool {
 	return x.countVoters()/2 >= replicaCount/2
