@@ -320,6 +320,7 @@ func (i *injection) unmountDisk() {
 	if !i.monitor.reserveDamage(i.target) {
 		return
 	}
+	i.target.wasUnmounted.Store(true)
 	other := simdisk.New(i.random.Uint64())
 	for range 2 * (1 + i.random.IntN(2)) {
 		other = i.target.exchangeDisk(other)

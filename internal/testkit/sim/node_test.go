@@ -58,6 +58,8 @@ type simNode struct {
 	// nextWorkerDelay, a time.Duration, is one pause of one worker. It is 0 again once that has begun.
 	nextWorkerDelay atomic.Int64
 	cores           simCores
+	// wasUnmounted is set once an injected empty directory has stood in for the node's own.
+	wasUnmounted atomic.Bool
 
 	mutex  sync.Mutex // never held while blocked
 	random *rand.Rand

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -32,48 +30,6 @@ func (s *simulation) trustDisks(machine *simNode) {
 			return admin.TrustDisks(ctx, survey, survey.ListWaitingReplicas(nil))
 		})
 	})
-}
-
-// isDocumentedWait reports whether a replica's comparison can never finish, because its machine has rebooted and
-// half of the other voters have lost their stores. Every node must have started, and the wait must name only those voters.
-func (s *simulation) isDocumentedWait(survey *cluster.Survey, waiting cluster.ShardProblem) bool {
-	for _, node := range survey.Topology.Nodes {
-		if status := survey.Statuses[node.Id]; status == nil || status.State == nodev1.NodeStatus_STATE_STARTING {
-			return false
-		}
-	}
-	otherCount, lostNodeIDs, placeholderCount := 0, []uint32{}, 0
-	for _, voter := range survey.Shards[waiting.ShardID].Membership.Members {
-		if voter.Learner || voter.NodeId == waiting.NodeID {
-			continue
-		}
-		otherCount++
-		if status := survey.Statuses[voter.NodeId]; voter.IsPlaceholder() {
-			placeholderCount++
-		} else if status.GetNode().GetStoreId() != voter.StoreId || status.State == nodev1.NodeStatus_STATE_DAMAGED {
-			lostNodeIDs = append(lostNodeIDs, voter.NodeId)
-		}
-	}
-	slices.Sort(lostNodeIDs)
-	machine := s.nodes[slices.IndexFunc(s.nodes, func(machine *simNode) bool { return machine.id == waiting.NodeID })]
-	machine.mutex.Lock()
-	defer machine.mutex.Unlock()
-	return !machine.marker.IsCurrent(waiting.ShardID) && 2*(len(lostNodeIDs)+placeholderCount) >= otherCount &&
-		strings.Contains(waiting.Reason, fmt.Sprintf("more of the other voters, and nodes %v have not answered", lostNodeIDs))
-}
-
-// trustDisksOfReducedShards overrides only the waits of isDocumentedWait, so that any other one fails the test.
-func (s *simulation) trustDisksOfReducedShards(ctx context.Context) {
-	for clock.Sleep(ctx, 5*time.Second) == nil {
-		_ = s.runAsOperator(ctx, rejoinLimit, func(ctx context.Context, admin *cluster.Client) error {
-			survey := admin.TakeSurvey(ctx)
-			waiting := slices.DeleteFunc(survey.ListWaitingReplicas(nil), func(replica cluster.ShardProblem) bool { return !s.isDocumentedWait(survey, replica) })
-			if len(waiting) > 0 {
-				s.logEvent("trust the disks of %v", waiting)
-			}
-			return admin.TrustDisks(ctx, survey, waiting)
-		})
-	}
 }
 
 // restoreDirectory rolls the disk back without a reboot, so the marker stays.

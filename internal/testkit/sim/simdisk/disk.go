@@ -57,6 +57,7 @@ type Disk struct {
 	hook       func(Operation) error
 	capacity   int64
 	usedBytes  int64
+	tornPaths  []string
 
 	cachesFailedSyncs bool
 }
@@ -133,11 +134,11 @@ func (d *Disk) Crash(mode CrashMode) {
 		}
 	}
 	d.unsynced, d.usedBytes = nil, 0
-	d.restoreInode(d.root, mode, map[*inode]bool{})
+	d.restoreInode(d.root, "/", mode, map[*inode]bool{})
 }
 
 // restoreInode resets node and its descendants to their state after a power loss.
-func (d *Disk) restoreInode(node *inode, mode CrashMode, visited map[*inode]bool) {
+func (d *Disk) restoreInode(node *inode, nodePath string, mode CrashMode, visited map[*inode]bool) {
 	if visited[node] {
 		node.linkCount++
 		return
@@ -145,10 +146,10 @@ func (d *Disk) restoreInode(node *inode, mode CrashMode, visited map[*inode]bool
 	visited[node] = true
 	node.linkCount = 1
 	if !node.isDirectory() {
-		if mode == TornPowerLoss {
-			d.tearFile(node)
-		} else {
+		if mode != TornPowerLoss {
 			node.discardUnsynced()
+		} else if d.tearFile(node) {
+			d.tornPaths = append(d.tornPaths, nodePath)
 		}
 		node.reservedSize = 0
 		d.usedBytes += node.getAllocatedSize()
@@ -158,9 +159,16 @@ func (d *Disk) restoreInode(node *inode, mode CrashMode, visited map[*inode]bool
 	for _, name := range slices.Sorted(maps.Keys(node.durableEntries)) {
 		if child := node.durableEntries[name].target; child != nil {
 			node.entries[name] = child
-			d.restoreInode(child, mode, visited)
+			d.restoreInode(child, path.Join(nodePath, name), mode, visited)
 		}
 	}
+}
+
+// ListTornPaths returns the files of which any TornPowerLoss has kept some, but not all, unsynced sectors.
+func (d *Disk) ListTornPaths() []string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.tornPaths)
 }
 
 // drawSurvivalPattern returns a predicate that selects a subset of unitCount
@@ -237,7 +245,7 @@ func (d *Disk) Clone() *Disk {
 	copies := map[*inode]*inode{}
 	clone.root = d.root.cloneTree(copies)
 	clone.sequence, clone.capacity, clone.usedBytes = d.sequence, d.capacity, d.usedBytes
-	clone.cachesFailedSyncs = d.cachesFailedSyncs
+	clone.cachesFailedSyncs, clone.tornPaths = d.cachesFailedSyncs, slices.Clone(d.tornPaths)
 	for _, update := range d.unsynced {
 		changes := slices.Clone(update.changes)
 		for index, change := range changes {

@@ -129,7 +129,7 @@ func (n *inode) discardUnsynced() {
 
 // tearFile keeps a subset of the unsynced sectors, and a size between the
 // durable and the cached size.
-func (d *Disk) tearFile(n *inode) {
+func (d *Disk) tearFile(n *inode) (isTorn bool) {
 	size := int64(len(n.data))
 	if size > n.durableSize {
 		for index := n.durableSize / SectorSize; index*SectorSize < size; index++ {
@@ -137,14 +137,17 @@ func (d *Disk) tearFile(n *inode) {
 		}
 		size = [...]int64{n.durableSize, n.durableSize + d.random.Int64N(size-n.durableSize), size, size}[d.random.IntN(4)]
 	}
-	survives := d.drawSurvivalPattern(len(n.dirtySectors))
+	dirtyCount := len(n.dirtySectors)
+	survives := d.drawSurvivalPattern(dirtyCount)
 	for position, index := range slices.Sorted(maps.Keys(n.dirtySectors)) {
 		if survives(position) && !n.dirtySectors[index].isAbandoned {
 			delete(n.dirtySectors, index)
 		}
 	}
+	isTorn = len(n.dirtySectors) < dirtyCount && (len(n.dirtySectors) > 0 || size < int64(len(n.data)))
 	n.durableSize = size
 	n.discardUnsynced()
+	return isTorn
 }
 
 // cloneTree copies n and its descendants. copies preserves hard links.

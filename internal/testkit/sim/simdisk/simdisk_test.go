@@ -78,6 +78,11 @@ func TestCrash_KeepsEverySubsetOfSectorsAndAtomicRenamesWhenTorn(t *testing.T) {
 		for start := 0; start < len(text); start += SectorSize {
 			require.Equal(t, text[start], text[start+SectorSize-1])
 		}
+		var expectedTornPaths []string
+		if text[0] != text[SectorSize] || text[0] != text[2*SectorSize] {
+			expectedTornPaths = []string{files[0].Path}
+		}
+		require.Equal(t, expectedTornPaths, device.Clone().ListTornPaths())
 		outcomes[fmt.Sprint(files[0].Path, text[0], text[SectorSize], text[2*SectorSize])] = true
 	}
 	require.Len(t, outcomes, 2*8)
