@@ -55,6 +55,19 @@ func TestElection_StartsWhenAMajorityHasLostTheLeader(t *testing.T) {
 	g.requireLeaderOfNextTerm(successorIDs[0])
 }
 
+func TestElection_IgnoresTheRejectionsOfAnEarlierRequest(t *testing.T) {
+	g, successorIDs := newFailoverGroup(t)
+	// The other voters defer the request of this short disconnection, and their logs outgrow it.
+	g.reportLoss(1, successorIDs[0])
+	g.hosts[successorIDs[0]].replica.startCampaign()
+	g.reportLoss(1)
+	g.submitOperation(1, "on five disks")
+	g.runUntilIdle(deliverAll)
+	g.downNodeIDs = []uint32{1}
+	g.reportLoss(1, successorIDs...)
+	g.requireLeaderOfNextTerm(successorIDs[0])
+}
+
 func TestElection_GoesToTheLongestLogIfTheSuccessorLags(t *testing.T) {
 	g, successorIDs := newFailoverGroup(t)
 	// The messages are delivered in the order of the node IDs, so these two complete the successor's majority.

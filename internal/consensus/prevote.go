@@ -38,7 +38,7 @@ func (g *Group) handlePreVote(sender *member, m *wire.Message) {
 // delegate nothing, because the voter with the longest log may reach no majority.
 func (g *Group) handlePreVoteResponse(sender *member, m *wire.Message) {
 	e := &g.election
-	if e.isDelegated && !m.Reject {
+	if e.isDelegated && !m.Reject || g.isOutdatedRejection(m) {
 		return
 	}
 	if g.stepMessage(sender, m, false); g.role != raft.StatePreCandidate || sender == nil || e.isDelegated || e.preVoteCount > 1 {
@@ -55,6 +55,12 @@ func (g *Group) handlePreVoteResponse(sender *member, m *wire.Message) {
 	if e.isDelegated = e.longestRejection.from != 0 && hasMajority(g.members, hasAnswered); e.isDelegated {
 		g.sendToReplica(wire.Message{Kind: wire.KindCampaign, To: e.longestRejection.from, Term: g.term})
 	}
+}
+
+// isOutdatedRejection reports a rejection by a voter whose term and log let it grant the present request. It answers
+// an earlier one, which that voter has deferred. The library would count it, and ignore the grant that follows.
+func (g *Group) isOutdatedRejection(m *wire.Message) bool {
+	return m.Reject && m.Term <= g.term && m.Index != 0 && (logEnd{m.LogTerm, m.Index}).compare(g.getLogEnd()) <= 0
 }
 
 // handleCampaignRequest has no effect on a replica that has a leader, a later term or a campaign of its own.
