@@ -125,7 +125,20 @@ With that, seeds 60001 to 70000 fail only through the excess of `replay_bytes`, 
 In seeds 260157, 401088 and 403370, the metadata group had no leader after the faults. All three are the [known issue of torn frames](damaged-last-frame.md#what-cannot-be-fixed), whose expected failure is `torn_frames_block_majority`.
 A power loss tore the last frame on two or three voters while another had lost its store. In 401088 that voter's node was empty, and in the other two a placeholder had taken its place. Each replica's wait reason named the torn logs.
 
-A possible loss counts as none only once every voter has answered, and a lost store never answers, so only `trust-disks` ends this wait. The simulation's operator runs that command only if half of the other voters are lost.
-Not counting a placeholder as silent would end two of the three waits, but was not built: the removed voter may have acknowledged an entry that only the torn frames also held.
+A possible loss counts as none only once every voter has answered, and a lost store never answers, so only `trust-disks` ends this wait. The simulation's operator ran that command only if half of the other voters were lost.
 
-Two of about 1,000 fresh seeds failed so. The seeds are not in `fixedSeeds`, because the wait is not fixed.
+**The wait stays.** In each seed, the torn logs and the lost voter are a majority. They may have acknowledged an entry that no other voter has, in frames that were damaged afterwards, and the remaining disks would be the same.
+That holds for a placeholder too, because its replica counts until the leader has applied the removal. In 403370 a later membership change had closed that interval, so a finer rule could treat the three voters as all.
+A membership does not say when a placeholder was made, and an error there would lose a write, so that rule was not built.
+
+**The simulation now applies the remedy.** Its disk records each file of which a power loss has kept only some unsynced sectors. The operator trusts a replica only if all of this holds:
+
+- Every node has started, and the replica's machine has no marker for the shard.
+- At least one other voter is a placeholder or has lost its store, and the wait names exactly those nodes as silent.
+- They are half of the other voters together with those that the wait excludes, that have no marker either, and whose log segment the simulation has torn or whose disk it has unmounted.
+- Each of those excluded voters is in the same state, so none of them can become a witness.
+
+All checks follow as before, so a write that `trust-disks` loses fails the seed. The record lasts for the whole run, so it would not reveal a node that keeps reporting a torn frame after it has caught up.
+
+Seed 401088 replays at `1f4478e`, and passes there with this operator. All three seeds are in `fixedSeeds`. `TestTornFrames_BesideALostStoreNeedAnOperatorOnlyIfTwoVotersHaveThem` builds the state, and
+`TestDocumentedWait_RequiresThatTheSimulationHasTornTheFrames` shows that the nodes' report alone is not enough.
