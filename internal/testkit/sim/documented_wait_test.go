@@ -126,7 +126,7 @@ func (s *simulation) tearLastFrames(leader *simNode, torn ...*simNode) {
 			clone.Crash(simdisk.TornPowerLoss)
 			report, err := logstore.Inspect(clone.Mount(), dataDirectory+"/log")
 			require.NoError(s.t, err)
-			if !strings.Contains(fmt.Sprint(report.Warnings), "final frame") {
+			if !strings.Contains(fmt.Sprint(report.Warnings), "is torn or damaged]") {
 				return fmt.Errorf("the log has warnings %v", report.Warnings)
 			}
 			machine.replaceDisk(clone)
