@@ -11,9 +11,23 @@ Both only add refusals. In the reported case, the command now fails and asks for
 
 **Rejected.** A repeated `recover` could copy the fenced replica, but the shard has kept serving, so that would lose its later writes.
 
-**What remains.** Both rules need the damage to be known. If it is found after the fence, the store is kept, but no command copies the record back. If it is found on every running voter only after the erasure, the record is lost.
-A second check showed that on real processes, and that a voter which needs a snapshot counts as intact. The shard then has no leader until the damaged node is stopped and named as lost.
+**Two gaps.** A second check by a model showed that both rules needed the damage to be known. A named node was erased before anything had read the flipped bits, and the record was lost.
+It also showed that a voter which needs a snapshot counted as intact, so `recover` fenced the only source of that snapshot, and the shard had no leader.
 
-**Cost.** A node that is really lost needs `--discard-damaged` in that state.
+**Second fix.** The controller erases a fenced store only after the leader of each of its shards has computed a checksum that began after the store was seen fenced. That reads every record on every voter,
+so the first rule then applies. A voter counts as intact only if it has applied what a damaged one has flushed. Both changes only delay an erasure or refuse a command, and a checksum entry is no write.
 
-**Tests.** `TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard`, `TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease` and the mutation `last_intact_replica_erased`.
+| Option | Result |
+|---|---|
+| Compute the checksums in `recover`, before the fence | Rejected: it prolongs every outage by a read of whole nodes at 256 MiB/s, also when the named nodes never return |
+| Let a fenced replica be the source of a repair | Rejected: the damaged block may hold a later write of any of its keys, which the older replica would silently undo |
+| Compute them before the erasure | Chosen |
+
+With node 6 named and the damage unread, 504bdeb erased its store in two of two runs, and the fix kept it in two of two. With the lagging voter, `recover` now refuses to name node 6.
+
+**Limit.** No command copies a record back from a kept store. A checksum reads through the block cache and the page cache, so it misses damage to a block that every voter has cached.
+
+**Cost.** A node that is really lost needs `--discard-damaged` in that state. A lost node that returns is rebuilt only after one read of its shards. Starting it empty skips that.
+
+**Tests.** `TestRecover_KeepsALostStoreUntilItsShardsHaveReadEveryRecord`, `TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard`, `TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease`,
+and the mutations `last_intact_replica_erased`, `lost_store_erased_without_checksums` and `lagging_voter_counts_as_intact`.

@@ -34,7 +34,7 @@ func checkSingleHistory(kept candidate, replicas []candidate, omitsDamaged bool)
 		return nil
 	}
 	return fmt.Errorf("shard %d has two histories: it has taken writes since its recovery, and nodes %v may have writes that it lacks; nothing was changed: "+
-		"to continue without theirs, stop those nodes, keep their data directories, and name them in --lost-nodes", kept.Status.ShardId, nodeIDs)
+		"to continue without theirs, stop those nodes, keep their data directories, and name those that onelog status lists in --lost-nodes", kept.Status.ShardId, nodeIDs)
 }
 
 // isOutdatedCopy reports whether a shard with a running majority must be recovered again, because it has

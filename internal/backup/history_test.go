@@ -95,3 +95,14 @@ func TestCheckReleases_RefusesASurvivorThatReportsNoLastWrite(t *testing.T) {
 	replica.LastWriteIndex = 1
 	require.NoError(t, recovery.checkReleases())
 }
+
+func TestPlanFromSurvey_AcceptsARemovedNodeAsLost(t *testing.T) {
+	descriptor := &nodev1.NodeDescriptor{Id: 1, StoreId: 1}
+	topology := &nodev1.Topology{FormatVersion: fenceFormatVersion, NextNodeId: 3, Nodes: []*nodev1.NodeDescriptor{descriptor}, Shards: []*nodev1.Placement{{NodeIds: []uint32{1}}}}
+	statuses := map[uint32]*nodev1.NodeStatus{1: {State: nodev1.NodeStatus_STATE_ACTIVE, Node: descriptor}}
+	for nodeID, isAccepted := range map[uint32]bool{0: false, 2: true, 3: false} {
+		survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)})
+		_, err := planFromSurvey(t.Context(), survey, RecoveryOptions{LostNodeIDs: []uint32{nodeID}}, false, nil)
+		require.Equal(t, isAccepted, err == nil, "node %d: %v", nodeID, err)
+	}
+}

@@ -92,4 +92,8 @@ func TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard(t *testi
 	require.NoError(t, planRecovery(true))
 	statuses[2].Replicas[0].Damage = ""
 	require.NoError(t, planRecovery(false))
+	statuses[1].Replicas[0].FlushedIndex = statuses[2].Replicas[0].AppliedIndex
+	require.NoError(t, planRecovery(false))
+	statuses[1].Replicas[0].FlushedIndex++
+	require.ErrorContains(t, planRecovery(false), "node 3 cannot repair", "the intact voter may need a snapshot")
 }

@@ -168,7 +168,9 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options RecoveryOp
 func planFromSurvey(ctx context.Context, sources *recoverySurvey, options RecoveryOptions, isPlanSuperseded bool, verifiedFiles map[ShardFile]bool) (*Recovery, error) {
 	survey, lostNodeIDs := sources.Survey, options.LostNodeIDs
 	for _, nodeID := range lostNodeIDs {
-		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil && survey.Failures[nodeID] == nil {
+		// A removed node may be named, because it can have a fenced store.
+		isAssigned := nodeID > 0 && nodeID < survey.Topology.NextNodeId
+		if descriptor := planner.FindNode(survey.Topology, nodeID); descriptor == nil && survey.Failures[nodeID] == nil && !isAssigned {
 			return nil, fmt.Errorf("lost node %d is not in the cluster", nodeID)
 		} else if planner.IsServing(descriptor, survey.Statuses[nodeID]) {
 			return nil, fmt.Errorf("node %d is named as lost, but is running", nodeID)
@@ -348,7 +350,7 @@ func (r *Recovery) checkRepairSources(lostNodeIDs []uint32) error {
 		}
 		for _, member := range report.Membership.Members {
 			if slices.Contains(lostNodeIDs, member.NodeId) && !slices.Contains(r.survey.Topology.LostStoreIds, member.StoreId) {
-				return fmt.Errorf("every running voter of shard %d is damaged, and node %d cannot repair them once it is declared lost; "+
+				return fmt.Errorf("every running voter of shard %d is damaged or lags, and node %d cannot repair them once it is declared lost; "+
 					"nothing was changed: start that node, or add --discard-damaged", index, member.NodeId)
 			}
 		}

@@ -137,6 +137,7 @@ func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(addre
 func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(address string) error) error {
 	topology := c.GetTopology()
 	var failures []error
+	var advice string
 	for pending, tried := slices.Clone(topology.Shards[shardID].NodeIds), map[uint32]bool{}; len(pending) > 0; {
 		// A hung node takes statusTimeout, so only one shard should wait for it.
 		index := max(0, slices.IndexFunc(pending, func(nodeID uint32) bool {
@@ -160,10 +161,13 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 			} else if status.Code(err) == codes.Aborted {
 				return errors.New(status.Convert(err).Message())
 			}
+			if slices.ContainsFunc(nodeStatus.Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == shardID && replica.WaitReason != "" }) {
+				advice = ` (its replicas wait for more voters after a reboot; start those, or see "onelog trust-disks")`
+			}
 		}
 		failures = append(failures, fmt.Errorf("node %d at %s: %w", nodeID, descriptor.ClientAddress, err))
 	}
-	return fmt.Errorf("shard %d has no reachable leader: %w", shardID, errors.Join(failures...))
+	return fmt.Errorf("shard %d has no reachable leader%s: %w", shardID, advice, errors.Join(failures...))
 }
 
 // listMemberNodes returns the nodes in the membership of a node's replica.

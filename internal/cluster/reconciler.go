@@ -258,7 +258,11 @@ func (r *reconciler) recordResult(ctx context.Context, result actionResult) {
 
 // executeAction makes the call, and returns the reply of a membership change.
 func executeAction(ctx context.Context, connections *Connections, action planner.Action) (membership *nodev1.Membership, err error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	timeout := changeTimeout
+	if action.Kind == planner.VerifyShard {
+		timeout = checksumTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	node := connections.GetNode(action.Recipient.ClientAddress)
 	changeMembership := func(change nodev1.ChangeMembershipRequest_Action) (*nodev1.Membership, error) {
@@ -277,6 +281,11 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 		_, err = node.TransferLeadership(ctx, &nodev1.TransferLeadershipRequest{ShardId: action.ShardID, NodeId: action.NodeID})
 	case planner.EraseReplica:
 		_, err = node.EraseReplica(ctx, &nodev1.EraseReplicaRequest{ShardId: action.ShardID, Membership: action.Membership, ClusterId: action.Topology.ClusterId})
+	case planner.VerifyShard:
+		var started *nodev1.Checksum
+		if started, err = node.StartChecksum(ctx, &nodev1.ShardRequest{ShardId: action.ShardID}); err == nil {
+			_, err = node.GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: action.ShardID, Index: started.Index})
+		}
 	case planner.Join:
 		// With the first topology, this completes an interrupted Initialize.
 		bootstrap := action.Topology.Version == planner.BootstrapVersion

@@ -7,5 +7,15 @@ func init() {
 			replacements: []replacement{{"internal/cluster/metadata.go", "planner.RaisePlanFormat(plan)", ""}},
 			tests:        []testName{{"internal/cluster", "TestLoadPlan_SeedsAFenceWithAFormatThatEarlierReleasesRefuse"}},
 		},
+		{
+			name:         "lost_store_erased_without_checksums",
+			replacements: []replacement{{"internal/cluster/planner/verification.go", "id != keyspace.MetadataShard &&", "id == keyspace.MetadataShard &&"}},
+			tests:        []testName{nameSimulationTest("TestRecover_KeepsALostStoreUntilItsShardsHaveReadEveryRecord")},
+		},
+		{
+			name:         "lagging_voter_counts_as_intact",
+			replacements: []replacement{{"internal/cluster/planner/report.go", "< slices.Min(flushedIndexes)", "== 0"}},
+			tests:        []testName{{"internal/backup", "TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard"}},
+		},
 	}...)
 }

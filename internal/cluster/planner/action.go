@@ -20,11 +20,12 @@ const (
 	RemoveMember       Kind = "remove_member"
 	TransferLeadership Kind = "transfer_leadership"
 	EraseReplica       Kind = "erase_replica"
+	VerifyShard        Kind = "verify_shard"
 )
 
 // ListKinds returns every Kind.
 func ListKinds() []Kind {
-	return []Kind{Join, SetTopology, EraseStore, AddLearner, Promote, RemoveMember, TransferLeadership, EraseReplica}
+	return []Kind{Join, SetTopology, EraseStore, AddLearner, Promote, RemoveMember, TransferLeadership, EraseReplica, VerifyShard}
 }
 
 // IsNodeAction reports whether the action concerns a node, not one shard.
@@ -62,6 +63,9 @@ func (p *Planner) StartActions() []Action {
 			start(Action{Kind: kind, Recipient: descriptor, NodeID: descriptor.Id, StoreID: node.status.Node.StoreId})
 		}
 	}
+	for _, action := range p.startVerifications() {
+		start(action)
+	}
 	learnerCounts := p.countLearners()
 	for _, id := range p.unsettled {
 		shard := &p.shards[id]
@@ -94,7 +98,7 @@ func (p *Planner) planNode(node *nodeState) (Kind, bool) {
 	case nodev1.NodeStatus_STATE_ACTIVE:
 		return SetTopology, node.topologyVersion < p.plan.Topology.Version
 	default:
-		return EraseStore, p.canEraseStore(node)
+		return EraseStore, p.canEraseStore(node) && len(p.listUnverifiedShards(node)) == 0
 	}
 }
 
@@ -132,6 +136,10 @@ func (p *Planner) FinishAction(action Action, membership *nodev1.Membership, suc
 	}
 	p.nextFullRound = 0
 	shard := &p.shards[action.ShardID]
+	if action.Kind == VerifyShard {
+		shard.verification.finishAction(succeeded)
+		return
+	}
 	shard.isBusy, shard.addedNodeID = false, 0
 	if !succeeded {
 		shard.failureCount++

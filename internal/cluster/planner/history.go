@@ -118,7 +118,7 @@ func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescrip
 	for _, replica := range status.Replicas {
 		report := getReport(replica.ShardId)
 		if replica.ShardId != keyspace.MetadataShard && report.HasOnlyDamagedVoters() {
-			return fmt.Errorf("the store is kept, because every running voter of shard %d is damaged. %s", replica.ShardId, instruction)
+			return fmt.Errorf("the store is kept, because every running voter of shard %d is damaged or lags. %s", replica.ShardId, instruction)
 		}
 		membership, version := report.Membership, getHistoryVersion(replica)
 		isForked := IsSuperseded(version, membership.GetVersion()) || IsSuperseded(membership.GetVersion(), version)

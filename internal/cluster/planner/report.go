@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -69,17 +70,20 @@ func (r *ShardReport) HasConfirmedLeader() bool {
 	})
 }
 
-// HasOnlyDamagedVoters reports whether some voter has reported, and none that has is intact.
+// HasOnlyDamagedVoters reports whether some voter is damaged, and none that has reported is intact. It omits
+// a voter that is behind the tables of every damaged one, because that may need a snapshot, which they cannot send.
 func (r *ShardReport) HasOnlyDamagedVoters() bool {
-	hasReport := false
+	var flushedIndexes, intactIndexes []uint64
 	for _, member := range r.Membership.GetMembers() {
-		if replica := r.FindReplica(member); replica != nil && !member.Learner {
-			if hasReport = true; replica.Damage == "" {
-				return false
-			}
+		switch replica := r.FindReplica(member); {
+		case replica == nil || member.Learner:
+		case replica.Damage == "":
+			intactIndexes = append(intactIndexes, replica.AppliedIndex)
+		default:
+			flushedIndexes = append(flushedIndexes, replica.FlushedIndex)
 		}
 	}
-	return hasReport
+	return len(flushedIndexes) > 0 && (len(intactIndexes) == 0 || slices.Max(intactIndexes) < slices.Min(flushedIndexes))
 }
 
 // HasMajority reports whether more than half of the voters satisfy predicate.

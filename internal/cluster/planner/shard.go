@@ -33,6 +33,7 @@ type shardState struct {
 	failureCount int
 	// missingReplicaID is a voter that its store has lacked since missingRound.
 	missingReplicaID, missingRound uint64
+	verification                   verification
 }
 
 // updateShards merges the latest statuses and finds the unsettled shards.
