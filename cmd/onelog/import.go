@@ -146,6 +146,24 @@ func (c *importCommand) importWithProgress(input io.Reader, size int64, options 
 	return summary, nil
 }
 
+// importIntoCluster fails if the import has outlasted a recovery. routing is from before its first write.
+func (c *importCommand) importIntoCluster(input io.Reader, size int64, options bulk.ImportOptions, routing *onelogv1.Routing) (bulk.ImportSummary, error) {
+	summary, err := c.importWithProgress(input, size, options)
+	if err != nil {
+		return summary, err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), c.flags.retryTimeout)
+	defer cancel()
+	latest, err := c.flags.findCluster(ctx)
+	if err != nil {
+		return summary, fmt.Errorf("check for a recovery during the import: %w", err)
+	}
+	if err := bulk.CheckNotRecovered(routing.Version, latest); err != nil {
+		return summary, fmt.Errorf("import %s: %w; --restart imports all lines again", c.inputPath, err)
+	}
+	return summary, nil
+}
+
 func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
 	ctx, cancel := context.WithTimeout(c.Context(), c.flags.retryTimeout)
 	defer cancel()
@@ -164,7 +182,7 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 	defer store.Close()
 	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), Timeout: c.flags.retryTimeout}
 	if size < 0 && c.checkpointPath == "" {
-		return c.importWithProgress(input, size, options)
+		return c.importIntoCluster(input, size, options, routing)
 	}
 
 	if err := c.openCheckpoint(routing); err != nil {
@@ -174,12 +192,12 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 		fmt.Fprintf(c.ErrOrStderr(), "Resuming after line %d.\n", lineCount)
 	}
 	options.Checkpoint = c.checkpoint
-	summary, err := c.importWithProgress(input, size, options)
+	summary, err := c.importIntoCluster(input, size, options, routing)
 	if err == nil {
 		return summary, nil
 	}
 	lineCount := c.checkpoint.GetPosition().LineCount
-	if saveError := c.checkpoint.Save(); saveError != nil || lineCount == 0 || !c.checkpoint.IsResumable() || errors.Is(err, bulk.ErrInputChanged) {
+	if saveError := c.checkpoint.Save(); saveError != nil || lineCount == 0 || !c.checkpoint.IsResumable() || errors.Is(err, bulk.ErrInputChanged) || errors.Is(err, bulk.ErrRecovered) {
 		return summary, errors.Join(err, saveError)
 	}
 	return summary, fmt.Errorf("%w\nThe same command resumes after line %d", err, lineCount)

@@ -83,6 +83,7 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		return err
 	}
 	// The lost nodes may hold an earlier recovery of which no survivor knows. The time makes this one supersede it.
+	// The version rises also without a lost store, because an import detects a recovery by it.
 	version := raiseVersion(topology.Version, time.Now(), r.survey.getVersionSlot())
 	if placements := r.listNewPlacements(); r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
@@ -90,7 +91,7 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 		if err := cluster.SetPlacements(topology, placements); err != nil {
 			return err
 		}
-	} else if len(r.lostStoreIDs)+len(placements) > 0 {
+	} else {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{
 				StoreIds: r.lostStoreIDs, DiscardedStoreIds: discardedIDs, RecoveryId: r.recoveryID, Placements: placements, MinTopologyVersion: version,

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -18,6 +19,17 @@ const checkpointVersion = 2
 // ErrUntrackedWrites means that a resumed import could overwrite newer data.
 var ErrUntrackedWrites = errors.New("the import began before the cluster and this command were upgraded, so it is unknown which of its last lines were written")
 
+// ErrRecovered means that lines which the cluster has confirmed may be missing.
+var ErrRecovered = errors.New(`"onelog recover" may have lost lines that were already imported`)
+
+// CheckNotRecovered returns ErrRecovered if routing includes a recovery that followed topologyVersion.
+func CheckNotRecovered(topologyVersion uint64, routing *onelogv1.Routing) error {
+	if planner.IsSuperseded(topologyVersion, routing.Version) {
+		return ErrRecovered
+	}
+	return nil
+}
+
 type checkpointContent struct {
 	ClusterID uint64   `json:"cluster_id"`
 	ImportID  uint64   `json:"import_id"`
@@ -26,6 +38,8 @@ type checkpointContent struct {
 	Pending []Position `json:"pending"`
 	// IsTracked is set if the shards know which lines of Pending they have written.
 	IsTracked bool `json:"is_tracked"`
+	// TopologyVersion is from the start of the latest run. It is 0 if an earlier release has written the file.
+	TopologyVersion uint64 `json:"topology_version"`
 }
 
 // Checkpoint is a file that holds the progress of one import into one cluster. It
@@ -57,9 +71,12 @@ func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart 
 		return nil, fmt.Errorf("checkpoint %s belongs to another cluster", path)
 	case version < checkpointVersion || !stored.isResumable():
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrUntrackedWrites)
+	case stored.Position.LineCount > 0 && CheckNotRecovered(stored.TopologyVersion, routing) != nil:
+		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrRecovered)
 	default:
 		c.content = stored
 	}
+	c.content.TopologyVersion = routing.Version
 	c.content.IsTracked = c.content.IsTracked || routing.TracksImports
 	c.position.Store(new(c.content.Position))
 	return c, c.Save()
