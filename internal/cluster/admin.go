@@ -215,7 +215,7 @@ func checkDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) err
 		}
 		return transientError{err}
 	}
-	if err := checkReplicasAfterDrain(topology, survey, nodeIDs, int(remainingCount)); err != nil {
+	if err := checkReplicasAfterDrain(topology, survey, nodeIDs); err != nil {
 		return err
 	}
 	for id, placement := range topology.Shards {

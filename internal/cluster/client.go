@@ -161,7 +161,9 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 			} else if status.Code(err) == codes.Aborted {
 				return errors.New(status.Convert(err).Message())
 			}
-			if slices.ContainsFunc(nodeStatus.Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == shardID && replica.WaitReason != "" }) {
+			if slices.ContainsFunc(nodeStatus.Replicas, func(replica *nodev1.ReplicaStatus) bool {
+				return replica.ShardId == shardID && replica.WaitReason != ""
+			}) {
 				advice = ` (its replicas wait for more voters after a reboot; start those, or see "onelog trust-disks")`
 			}
 		}

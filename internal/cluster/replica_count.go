@@ -24,14 +24,24 @@ func checkReplicasPerNode(options placement.Options, nodeCount int) error {
 	return nil
 }
 
+// countActiveNodes omits the dead and the draining nodes, which get no replicas.
+func countActiveNodes(topology *nodev1.Topology) (count int) {
+	for _, descriptor := range topology.Nodes {
+		if descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE {
+			count++
+		}
+	}
+	return count
+}
+
 // checkReplicasAfterDrain accepts every drain of nodes that do not serve, because a repair must not be refused.
-func checkReplicasAfterDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32, remainingCount int) error {
+func checkReplicasAfterDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) error {
 	if !slices.ContainsFunc(topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool {
 		return slices.Contains(nodeIDs, descriptor.Id) && planner.IsServing(descriptor, survey.Statuses[descriptor.Id])
 	}) {
 		return nil
 	}
-	if err := checkReplicasPerNode(placement.Options{ShardCount: len(topology.Shards) - 1, ReplicaCount: int(topology.ReplicaCount)}, remainingCount); err != nil {
+	if err := checkReplicasPerNode(placement.Options{ShardCount: len(topology.Shards) - 1, ReplicaCount: int(topology.ReplicaCount)}, countActiveNodes(topology)); err != nil {
 		return fmt.Errorf("drain nodes %v: %w", nodeIDs, err)
 	}
 	return nil
@@ -52,7 +62,7 @@ func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.Set
 		if err := options.Validate(nodeCount); err != nil {
 			return err
 		}
-		if err := checkReplicasPerNode(options, nodeCount); err != nil && request.ReplicaCount > plan.Topology.ReplicaCount {
+		if err := checkReplicasPerNode(options, max(countActiveNodes(plan.Topology), options.ReplicaCount)); err != nil && request.ReplicaCount > plan.Topology.ReplicaCount {
 			return err
 		}
 		plan.Topology.ReplicaCount = request.ReplicaCount

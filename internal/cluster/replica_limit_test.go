@@ -35,6 +35,7 @@ func TestCheckDrain_RefusesTooManyReplicasPerNodeUnlessTheNodeIsDown(t *testing.
 		if topology.Nodes[3].State = nodev1.NodeDescriptor_STATE_DRAINING; !isRunning {
 			delete(survey.Statuses, 4)
 		}
+		topology.Nodes = append(topology.Nodes, &nodev1.NodeDescriptor{Id: 5, State: nodev1.NodeDescriptor_STATE_DEAD})
 		return checkDrain(topology, survey, []uint32{4})
 	}
 	require.ErrorContains(t, drainFourthNode(5001, true), "5001 replicas per node, expected at most 5000")
