@@ -1,22 +1,31 @@
-# A replica that is not loaded is no source of a repair
+# A replica that is not loaded was no source of a repair
 
-**Found by** an independent check by a model, on real processes. Format version 4 has the bug too. It is open.
+**Found by** an independent check by a model, on real processes. Format version 4 has the bug too.
 
 **How it showed.** Each of three replicas had one flipped bit, and all restarted. One could not read an old record, and two could not read the block with their applied state.
 Every record and the state had an intact copy, but no replica was repaired, and the shard had no leader.
 
 **Cause.** Streams and pages are captured from a loaded replica. The loaded one waits for a record that only the two others have, and those wait for a complete source.
 
-**Why it is not fixed.** The proposed fix serves pages from the tables of a replica that is not loaded, with one more gap for all indexes after its last flush. It was reviewed, but not built.
-The [merge's proof](overlapping-damage.md) does not cover such pages, and an error would turn an outage into a wrong record on every replica.
+**A rejected fix** served pages from the tables alone, with one more gap for all later indexes. Nothing showed which replica or index those tables had, no entry was certain, and the gap overlapped every gap of a compacted table.
 
-- The applied state is the only place where tables name their replica and membership. An installation changes the tables before the log, so after a crash during `recover`, the log's replica ID does not say which history the tables have.
-- The proof needs every page to be at or above the installed state, and at or below an index that the target will apply. The index of such tables is unknown if their newest table is unreadable, and can be on either side.
-- No entry of such a page is certain, so the merge would need a new rule that orders versions by their index.
-- A gap in a compacted table covers all indexes, so it would overlap the added gap. The merge would still stop at most old records.
+**Fix.** Entries hold whole records, so tables and a log give the records at the stored commit index without an applied state. When the loaded replicas decide no further key, the repair [merges](overlapping-damage.md) such pages too.
+A replica whose state is readable, and whose log is not, also loads from its own tables and its peers' entries. That needed a loaded source before.
 
-A complete fix has to store the replica ID and the flushed index outside the state's block, and to apply the source's log to its pages.
+**Why it is safe.** The file `POSITIONS` has each shard's replica ID and a lower bound L of its flushed index.
 
-**What remains.** The shard is unavailable until `recover --backup` replaces it, which loses its writes since that backup. With five replicas, more independent faults are needed.
+- An installation or a salvage durably removes the shard's position before it changes the tables. So a position never describes another replica's tables, and a crash between the tables and the log shows as another ID, or as L above the commit index C. The source refuses both.
+- A shard with lost ranges has no position, because the unreadable state lists them.
+- The file has the log's boot number, so a run of an earlier release invalidates it.
+- A flush and a repair store the commit index first, so the tables are between L and C. The entries from L to C then give every key that they change, and the tables give the others. The gaps stay as they are.
+- The repair asks only for the replica IDs in a loaded source's membership, and checks C and its term against that state's term starts.
+- A page below that state's index gets the missing entries from a log that has the state's entry. A page above it counts only if the target's own log has committed C, so the target applies those entries before it serves. That is the condition of the merge's proof.
 
-**Test.** `test/repro/unloaded_replicas_are_no_repair_sources.py` is an expected failure.
+I first meant to replay from the start of the log, without a file. But `AssumeFlushed` can release entries that were not flushed, for example after the replay budget was lowered, and the page would have omitted their writes as certain.
+Only the tables of flushes record their index, and a compaction drops it.
+
+**What remains.** A source needs a position and its committed entries. One whose state was already unreadable under an earlier release has no position. A gap with the state key starts at the shard's first key, so it overlaps other gaps more often than a later block does.
+
+**Cost.** Two syncs at a start and per compaction, and up to four per installation. None is on the path of a commit.
+
+**Tests.** `TestUnloadedReplicas_AreSourcesOfARepair`, `TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther`, `TestPositions_DescribeOnlyCompleteTablesOfTheirReplica` and `TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies`, with six mutations. The check's script passes on real processes.

@@ -44,10 +44,14 @@ func AdvancePosition(position *nodev1.AppliedState, entry *raftpb.Entry) (err er
 // DetectSnapshotDivergence stops the replica, and returns true, if its committed entries contradict the history of a snapshot.
 func (g *Group) DetectSnapshotDivergence(state *nodev1.AppliedState) bool {
 	commitIndex := g.hardState.Commit
-	commitTerm := g.log.getTerm(commitIndex)
-	// Within one history, exactly the entries from a term's start on have at least that term.
-	if slices.ContainsFunc(state.TermStarts, func(start *nodev1.TermStart) bool { return (commitIndex >= start.Index) != (commitTerm >= start.Term) }) {
+	if ContradictsHistory(state, commitIndex, g.log.getTerm(commitIndex)) {
 		g.declareDivergence(state.Term)
 	}
 	return g.divergence.cause != ""
+}
+
+// ContradictsHistory reports whether state shows that its history has no entry with commitIndex and commitTerm.
+func ContradictsHistory(state *nodev1.AppliedState, commitIndex, commitTerm uint64) bool {
+	// Within one history, exactly the entries from a term's start on have at least that term.
+	return slices.ContainsFunc(state.TermStarts, func(start *nodev1.TermStart) bool { return (commitIndex >= start.Index) != (commitTerm >= start.Term) })
 }

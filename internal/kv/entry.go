@@ -103,6 +103,17 @@ func HasEffects(entry []byte) bool {
 	return reader.decoder.Len() > 0
 }
 
+// VisitRecords passes visit the engine key and the encoded record of each change in an entry. A deletion has an empty record.
+func VisitRecords(entry []byte, visit func(key, record []byte)) error {
+	reader := newEntryReader(entry)
+	for next := new(effect); reader.readEffect(next); {
+		if next.tag == tagRecord {
+			visit(next.key, next.record)
+		}
+	}
+	return reader.getError()
+}
+
 // readEffect returns false at the end of the entry or on malformed input.
 func (r *entryReader) readEffect(next *effect) bool {
 	if r.decoder.Len() == 0 {

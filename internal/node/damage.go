@@ -22,12 +22,14 @@ type unloadedReplica struct {
 	flushedIndex, flushedTerm uint64
 	// minMembershipVersion is a lower bound of the version that the replica has applied.
 	minMembershipVersion uint64
-	cause                error
+	// hasState is set if only the log is damaged.
+	hasState bool
+	cause    error
 }
 
 func (w *worker) addUnloadedReplica(shard uint32, flushedIndex, minMembershipVersion uint64, cause error) {
 	stored := w.store.log.GetShards()[shard]
-	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, findTerm(stored, flushedIndex), minMembershipVersion, cause}, stored.ReplicaID
+	w.unloaded[shard], w.tombstones[shard] = &unloadedReplica{flushedIndex, findTerm(stored, flushedIndex), minMembershipVersion, false, cause}, stored.ReplicaID
 	w.store.logger.Error("the replica cannot be loaded, and will be repaired from its peers", "shard", shard, "error", cause)
 }
 

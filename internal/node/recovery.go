@@ -22,6 +22,7 @@ import (
 // log that is ahead of the engine means that tables were lost.
 func (s *store) recoverReplicas() error {
 	logs, flushedIndexes := s.log.GetShards(), map[uint32]uint64{}
+	s.engine.LoadPositions(s.log.GetPosition().BootNumber)
 	for shard := range s.shardCount + 1 {
 		applied, err := s.engine.LoadState(keyspace.GetSpan(shard, s.shardCount))
 		stored, hasLog := logs[shard]
@@ -55,6 +56,9 @@ func (s *store) recoverReplicas() error {
 			flushedIndexes[shard] = applied.Index
 		}
 	}
+	if err := s.engine.StorePositions(); err != nil {
+		return fmt.Errorf("store the positions of the tables: %w", err)
+	}
 
 	err := s.log.Replay(flushedIndexes, func(shard uint32, index, term uint64, entryType raftpb.EntryType, data []byte) error {
 		hosted := s.getWorker(shard).shards[shard]
@@ -70,6 +74,7 @@ func (s *store) recoverReplicas() error {
 		hosted := w.shards[shard]
 		w.removeReplica(hosted)
 		w.addUnloadedReplica(shard, flushedIndexes[shard], hosted.GetMembership().Version, cause)
+		w.unloaded[shard].hasState = true
 	}
 	for _, w := range s.workers {
 		for _, hosted := range w.replicas {

@@ -53,6 +53,8 @@ type repair struct {
 	minIndex  uint64
 	// committedTerm is 0, or the term of the committed entry at minIndex. See journal/repair-source-commit-index.md.
 	committedTerm uint64
+	// unloadedLog is the log of a target that is not loaded, or the zero value.
+	unloadedLog logstore.ShardLog
 
 	installer *engine.Installer
 	// mergedKey is the last key that a merge of pages has decided. It may have no record.
@@ -107,6 +109,9 @@ func (s *store) attemptRepair(shard uint32, retry repairRetry) (_ repairRetry, i
 	r := &repair{store: s, shard: shard, blockage: retry.blockage, installer: s.engine.NewInstaller(keyspace.GetSpan(shard, s.shardCount))}
 	defer r.installer.Abort()
 	err := r.replaceTables(s.ctx)
+	if target, isUnloaded := r.target.(*unloadedTarget); err != nil && isUnloaded && target.replica.hasState && target.loadOwnState(s.ctx) == nil {
+		err = nil
+	}
 	if err == nil {
 		s.node.metrics.repairedCount.Add(1)
 		s.logger.Info("repaired a replica", "shard", shard, "received_bytes", r.receivedBytes, "duration", time.Since(startTime))
@@ -143,12 +148,17 @@ func (r *repair) replaceTables(ctx context.Context) error {
 	if err := r.readSources(ctx); err != nil {
 		return err
 	}
-	if _, inProgress := s.snapshots.replacing.LoadOrStore(r.shard, true); inProgress {
-		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, r.shard)
-	}
-	defer s.snapshots.replacing.Delete(r.shard)
 	r.state.ReplicaId = r.replicaID
-	return s.checkReadError(r.target.installTables(ctx, r.installer, r.state))
+	return s.runReplacement(r.shard, func() error { return s.checkReadError(r.target.installTables(ctx, r.installer, r.state)) })
+}
+
+// runReplacement refuses to run replace beside a snapshot's installation or an erasure.
+func (s *store) runReplacement(shard uint32, replace func() error) error {
+	if _, inProgress := s.snapshots.replacing.LoadOrStore(shard, true); inProgress {
+		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, shard)
+	}
+	defer s.snapshots.replacing.Delete(shard)
+	return replace()
 }
 
 func (r *repair) selectTarget(w *worker) error {
@@ -159,10 +169,10 @@ func (r *repair) selectTarget(w *worker) error {
 			hosted.flush.isHeld = true
 		}
 		r.target, r.minIndex = &runningTarget{w, hosted}, hosted.GetAppliedIndex()
-		r.sources, r.committedTerm = slices.Clone(hosted.GetMembership().Members), 0
+		r.sources, r.committedTerm, r.unloadedLog = slices.Clone(hosted.GetMembership().Members), 0, logstore.ShardLog{}
 	case unloaded != nil:
 		r.target, r.minIndex = &unloadedTarget{worker: w, shard: r.shard, replica: unloaded}, unloaded.flushedIndex
-		r.sources, r.committedTerm = nil, unloaded.flushedTerm
+		r.sources, r.committedTerm, r.unloadedLog = nil, unloaded.flushedTerm, r.store.log.GetShards()[r.shard]
 		for _, nodeID := range r.store.node.LoadTopology().Shards[r.shard].NodeIds {
 			if nodeID != r.store.identity.NodeId {
 				r.sources = append(r.sources, &nodev1.Member{NodeId: nodeID})
@@ -180,7 +190,7 @@ func (r *repair) selectTarget(w *worker) error {
 func (r *repair) probeBlockage(ctx context.Context) error {
 	errPassed := errors.New("the source has a record after the blockage")
 	failures := []error{fmt.Errorf("no replica of shard %d can read the damaged records", r.shard)}
-	for _, source := range r.listConnectedSources() {
+	for _, source := range r.listConnectedSources(r.sources) {
 		err := r.streamRecords(ctx, source, &nodev1.Repair{LastKey: r.blockage.lastKey, AllowsDamage: true},
 			func(context.Context, *nodev1.AppliedState) error { return nil }, func(_, _ []byte) error { return errPassed })
 		if err == nil || errors.Is(err, errPassed) {
@@ -189,7 +199,7 @@ func (r *repair) probeBlockage(ctx context.Context) error {
 		}
 		failures = append(failures, fmt.Errorf("node %d: %w", source.NodeId, err))
 	}
-	if merged := snapshot.MergePages(r.fetchPages(ctx, r.blockage.lastKey), r.blockage.lastKey); merged.IsLast || len(merged.Entries) > 0 {
+	if pages := r.fetchPages(ctx, r.sources, &nodev1.Repair{LastKey: r.blockage.lastKey}); !isEmptyPage(r.mergePages(ctx, pages, r.blockage.lastKey)) {
 		r.blockage = nil
 		return nil
 	}
@@ -201,8 +211,8 @@ func (r *repair) getPosition() []byte {
 	return bytes.Clone(slices.MaxFunc([][]byte{r.installer.GetLastKey(), r.mergedKey}, bytes.Compare))
 }
 
-func (r *repair) listConnectedSources() []*nodev1.Member {
-	return slices.DeleteFunc(slices.Clone(r.sources), func(source *nodev1.Member) bool {
+func (r *repair) listConnectedSources(sources []*nodev1.Member) []*nodev1.Member {
+	return slices.DeleteFunc(slices.Clone(sources), func(source *nodev1.Member) bool {
 		return source.NodeId != r.store.identity.NodeId && !r.store.isConnected(source.NodeId)
 	})
 }
@@ -214,7 +224,7 @@ func (r *repair) readSources(ctx context.Context) error {
 	for allowsDamage := false; ; allowsDamage = true {
 		failures := []error{fmt.Errorf("no replica of shard %d has sent all records", r.shard)}
 		startKey, hasIntactSource := r.getPosition(), false
-		for _, source := range r.listConnectedSources() {
+		for _, source := range r.listConnectedSources(r.sources) {
 			err := r.readSource(ctx, source, allowsDamage)
 			if err == nil {
 				return nil
@@ -416,10 +426,18 @@ func (t *unloadedTarget) acceptState(ctx context.Context, state *nodev1.AppliedS
 	return nil
 }
 
+// checkUnloaded runs on the worker.
+func (t *unloadedTarget) checkUnloaded() error {
+	if t.worker.unloaded[t.shard] != t.replica {
+		return fmt.Errorf("the replica of shard %d was replaced", t.shard)
+	}
+	return nil
+}
+
 func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.Installer, state *nodev1.AppliedState) error {
 	w := t.worker
-	if isUnloaded, err := callWorker(ctx, w, func() (bool, error) { return w.unloaded[t.shard] == t.replica, nil }); !isUnloaded {
-		return errors.Join(err, fmt.Errorf("the replica of shard %d was replaced", t.shard))
+	if _, err := callWorker(ctx, w, func() (struct{}, error) { return struct{}{}, t.checkUnloaded() }); err != nil {
+		return err
 	}
 	// The marker needs witnesses in each membership since the log's own, and a state beyond the log may skip some.
 	// It is cleared first, so that no restart finds it beside that state. See journal/repair-admits-old-disk.md.
@@ -429,7 +447,30 @@ func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.In
 	if err := installer.Commit(ctx, state); err != nil {
 		return err
 	}
+	return t.loadReplica(ctx, state)
+}
+
+// loadOwnState keeps the tables, and takes only the damaged entries from the peers. It needs no loaded source.
+func (t *unloadedTarget) loadOwnState(ctx context.Context) error {
+	s := t.worker.store
+	state, err := s.engine.LoadState(keyspace.GetSpan(t.shard, s.shardCount))
+	if err != nil {
+		return err
+	}
+	t.index, t.entries = 0, nil
+	if err := t.acceptState(ctx, state); err != nil {
+		return err
+	}
+	return s.runReplacement(t.shard, func() error { return t.loadReplica(ctx, state) })
+}
+
+// loadReplica takes the accepted state, which the tables have.
+func (t *unloadedTarget) loadReplica(ctx context.Context, state *nodev1.AppliedState) error {
+	w := t.worker
 	_, err := callWorker(ctx, w, func() (struct{}, error) {
+		if err := t.checkUnloaded(); err != nil {
+			return struct{}{}, err
+		}
 		delete(w.unloaded, t.shard)
 		hosted, _, err := w.loadReplica(t.shard, state, w.store.log.GetShards()[t.shard])
 		for index := 0; err == nil && index < len(t.entries); index++ {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,27 +19,35 @@ import (
 // repairPageSize is exceeded by at most one record.
 const repairPageSize = 1 << 20
 
-func (s *store) readRepairPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
-	if err := s.waitUntilApplied(ctx, request); err != nil {
-		return nil, err
+// readRepairPage serves a replica that is not loaded if the request has allows_damage, and otherwise a loaded one.
+func (s *store) readRepairPage(ctx context.Context, request *nodev1.ReplicaRequest) (page *nodev1.RepairPage, err error) {
+	readPage := s.readUnloadedPage
+	if !request.Repair.GetAllowsDamage() {
+		if err := s.waitUntilApplied(ctx, request); err != nil {
+			return nil, err
+		}
+		readPage = s.readLoadedPage
 	}
 	if err := s.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.snapshots.sendSlots.Release(1)
-	page, err := s.engine.ReadRepairPage(ctx, keyspace.GetSpan(request.ShardId, s.shardCount), repairPageSize, func() (*nodev1.AppliedState, *engine.View, error) {
-		source, err := s.captureShard(request.ShardId, s.captureRequestedKeys(request))
-		return source.state, source.view, err
-	})
-	if err != nil {
+	if page, err = readPage(ctx, request); err != nil {
 		return nil, err
 	}
 	page.Checksum, err = snapshot.ComputePageChecksum(page)
 	return page, err
 }
 
+func (s *store) readLoadedPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
+	return s.engine.ReadRepairPage(ctx, keyspace.GetSpan(request.ShardId, s.shardCount), repairPageSize, func() (*nodev1.AppliedState, *engine.View, error) {
+		source, err := s.captureShard(request.ShardId, s.captureRequestedKeys(request))
+		return source.state, source.view, err
+	})
+}
+
 // fetchPages omits the sources that fail, such as those of earlier releases. Fewer pages decide fewer keys.
-func (r *repair) fetchPages(ctx context.Context, position []byte) (pages []*nodev1.RepairPage) {
+func (r *repair) fetchPages(ctx context.Context, sources []*nodev1.Member, position *nodev1.Repair) (pages []*nodev1.RepairPage) {
 	fetchPage := func(ctx context.Context, _ context.CancelCauseFunc, client nodev1.NodeClient, request *nodev1.ReplicaRequest) error {
 		ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 		defer cancel()
@@ -53,19 +62,31 @@ func (r *repair) fetchPages(ctx context.Context, position []byte) (pages []*node
 		pages = append(pages, page)
 		return nil
 	}
-	for _, source := range r.listConnectedSources() {
-		if err := r.callSource(ctx, source, &nodev1.Repair{LastKey: position}, fetchPage); err != nil {
+	for _, source := range r.listConnectedSources(sources) {
+		if err := r.callSource(ctx, source, position, fetchPage); err != nil {
 			r.store.logger.Debug("a source of a repair has sent no page", "shard", r.shard, "peer_node_id", source.NodeId, "error", err)
 		}
 	}
 	return pages
 }
 
+func isEmptyPage(page *nodev1.RepairPage) bool { return !page.IsLast && len(page.Entries) == 0 }
+
+// mergePages takes the pages of loaded replicas. If those decide no key, it adds the replicas that are not loaded.
+func (r *repair) mergePages(ctx context.Context, pages []*nodev1.RepairPage, position []byte) *nodev1.RepairPage {
+	if merged := snapshot.MergePages(pages, position); !isEmptyPage(merged) || len(pages) == 0 {
+		return merged
+	}
+	newest := slices.MaxFunc(pages, func(a, b *nodev1.RepairPage) int { return cmp.Compare(a.State.Index, b.State.Index) })
+	return snapshot.MergePages(append(pages, r.fetchUnloadedPages(ctx, newest.State, position)...), position)
+}
+
 // addMergedPage adds the next records that the sources decide together, and reports whether those were the last.
 func (r *repair) addMergedPage(ctx context.Context) (isComplete bool, _ error) {
 	position := r.getPosition()
-	pages := slices.DeleteFunc(r.fetchPages(ctx, position), func(page *nodev1.RepairPage) bool { return r.acceptState(ctx, page.State) != nil })
-	merged := snapshot.MergePages(pages, position)
+	pages := r.fetchPages(ctx, r.sources, &nodev1.Repair{LastKey: position})
+	pages = slices.DeleteFunc(pages, func(page *nodev1.RepairPage) bool { return r.acceptState(ctx, page.State) != nil })
+	merged := r.mergePages(ctx, pages, position)
 	for _, entry := range merged.Entries {
 		if r.mergedKey = entry.Key; len(entry.Record) > 0 {
 			if err := r.installer.Add(entry.Key, entry.Record); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/snapshot"
@@ -202,12 +203,15 @@ func (s *store) captureRequestedKeys(request *nodev1.ReplicaRequest) captureFunc
 		if err != nil {
 			return capture{}, err
 		}
-		firstKey := hosted.span.Start
-		if lastKey := request.Repair.GetLastKey(); bytes.Compare(lastKey, hosted.span.Start) >= 0 {
-			firstKey = append(bytes.Clone(lastKey), 0)
-		}
-		return w.captureFromKey(hosted, firstKey, state, tail)
+		return w.captureFromKey(hosted, getFirstRequestedKey(request, hosted.span), state, tail)
 	}
+}
+
+func getFirstRequestedKey(request *nodev1.ReplicaRequest, span keyspace.Span) []byte {
+	if lastKey := request.Repair.GetLastKey(); bytes.Compare(lastKey, span.Start) >= 0 {
+		return append(bytes.Clone(lastKey), 0)
+	}
+	return span.Start
 }
 
 func (w *worker) SendSnapshot(r *consensus.Group, to *nodev1.Member) {

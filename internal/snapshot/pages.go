@@ -15,6 +15,34 @@ func ComputePageChecksum(page *nodev1.RepairPage) (uint64, error) {
 	return xxhash.Sum64(data), err
 }
 
+// SetPageRecord applies a change to a page that starts after position. It ignores a key that the page does not cover.
+func SetPageRecord(page *nodev1.RepairPage, position, key, record []byte) {
+	index, found := findPageEntry(page, key)
+	if bytes.Compare(key, position) <= 0 || index == len(page.Entries) && !page.IsLast {
+		return
+	}
+	if !found {
+		page.Entries = slices.Insert(page.Entries, index, nil)
+	}
+	page.Entries[index] = &nodev1.RepairPage_Entry{Key: bytes.Clone(key), Record: bytes.Clone(record)}
+}
+
+// LimitPageSize ends a page with the entry that reaches maxSize bytes.
+func LimitPageSize(page *nodev1.RepairPage, maxSize int) {
+	size := 0
+	for index, entry := range page.Entries {
+		if size >= maxSize {
+			page.Entries, page.IsLast = slices.Delete(page.Entries, index, len(page.Entries)), false
+			return
+		}
+		size += entry.SizeVT()
+	}
+}
+
+func findPageEntry(page *nodev1.RepairPage, key []byte) (index int, found bool) {
+	return slices.BinarySearchFunc(page.Entries, key, func(entry *nodev1.RepairPage_Entry, key []byte) int { return bytes.Compare(entry.Key, key) })
+}
+
 // MergePages combines pages of several replicas that start after position. The result has only entries and IsLast,
 // and ends before the first key that they leave undecided. It is right for each key that did not change
 // between the pages' states.
@@ -54,7 +82,7 @@ func MergePages(pages []*nodev1.RepairPage, position []byte) *nodev1.RepairPage 
 func selectRecord(pages []*nodev1.RepairPage, key []byte) (record []byte, isDecided bool) {
 	isDecided = true
 	for pageIndex, page := range pages {
-		index, found := slices.BinarySearchFunc(page.Entries, key, func(entry *nodev1.RepairPage_Entry, key []byte) int { return bytes.Compare(entry.Key, key) })
+		index, found := findPageEntry(page, key)
 		var entry *nodev1.RepairPage_Entry
 		if found {
 			entry = page.Entries[index]

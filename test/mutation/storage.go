@@ -43,7 +43,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "overlapping_damage_is_not_merged",
-		replacements: []replacement{{"internal/node/repair_pages.go", "snapshot.MergePages(pages, position)", "snapshot.MergePages(pages[:0], position)"}},
+		replacements: []replacement{{"internal/node/repair_pages.go", "r.mergePages(ctx, pages, position)", "r.mergePages(ctx, pages[:0], position)"}},
 		tests:        []testName{nameSimulationTest("TestBitFlips_InOverlappingBlocksOfAllReplicasAreRepaired")},
 	},
 	{
@@ -115,6 +115,36 @@ var storageMutations = []mutation{
 		name:         "idle_replica_keeps_damaged_state",
 		replacements: []replacement{{"internal/node/flush.go", " || s.engine.MayLackState(hosted.span)", ""}},
 		tests:        []testName{nameSimulationTest("TestDamagedState_OfAnIdleShardIsWrittenAgainBeforeARestart")},
+	},
+	{
+		name:         "unloaded_replica_is_no_source",
+		replacements: []replacement{{"internal/node/repair_unloaded.go", "AllowsDamage: true", "AllowsDamage: false"}},
+		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_AreSourcesOfARepair")},
+	},
+	{
+		name:         "unloaded_page_omits_the_log",
+		replacements: []replacement{{"internal/node/repair_unloaded.go", "snapshot.SetPageRecord(page, position, key, record)", ""}},
+		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_AreSourcesOfARepair")},
+	},
+	{
+		name:         "damaged_log_needs_a_loaded_source",
+		replacements: []replacement{{"internal/node/recovery.go", ".hasState = true", ".hasState = false"}},
+		tests:        []testName{nameSimulationTest("TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther")},
+	},
+	{
+		name:         "position_outlives_its_tables",
+		replacements: []replacement{{"internal/storage/engine/install.go", "e.setPosition(shard.span.Shard, nil)", ""}},
+		tests:        []testName{{"internal/storage/engine", "TestPositions_DescribeOnlyCompleteTablesOfTheirReplica"}},
+	},
+	{
+		name:         "position_outlives_an_earlier_release",
+		replacements: []replacement{{"internal/storage/engine/positions.go", "decoder.ReadUvarint() == bootNumber-1", "decoder.ReadUvarint() < bootNumber"}},
+		tests:        []testName{{"internal/storage/engine", "TestPositions_DescribeOnlyCompleteTablesOfTheirReplica"}},
+	},
+	{
+		name:         "unloaded_page_is_ahead_of_the_target",
+		replacements: []replacement{{"internal/node/repair_unloaded.go", "page.Index <= r.unloadedLog.HardState.Commit && ", ""}},
+		tests:        []testName{{"internal/node", "TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies"}},
 	},
 	{
 		name:         "salvage_needs_the_state",

@@ -93,6 +93,7 @@ type Engine struct {
 	previousTables *pebble.Iterator
 	damage         damageState
 	unreadable     unreadableTables
+	positions      tablePositions
 	stats          Stats
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
@@ -136,6 +137,7 @@ func newEngine(options Options) *Engine {
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
 		unreadable:     unreadableTables{failures: map[string]readFailure{}, wakeup: make(chan struct{}, 1)},
+		positions:      tablePositions{lock: make(chan struct{}, 1)},
 		damage: damageState{
 			tables: map[string]*shard{}, lostRanges: map[uint32][]keyRange{}, wakeup: make(chan struct{}, 1), lock: make(chan struct{}, 1),
 		},

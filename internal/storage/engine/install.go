@@ -125,6 +125,8 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 			e.options.Logger.Warn("cannot remove the salvaged tables of a replaced replica", "shard", i.span.Shard, "error", err)
 		}
 	}
+	e.setPosition(i.span.Shard, state)
+	_ = e.StorePositions() // The file has no position of this shard, which is valid.
 	e.refreshDamage()
 	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
 	return nil
@@ -132,6 +134,10 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 
 // replaceSpan replaces all tables of a locked shard with those of writer.
 func (e *Engine) replaceSpan(ctx context.Context, shard *shard, writer *tableWriter) error {
+	e.setPosition(shard.span.Shard, nil)
+	if err := e.StorePositions(); err != nil {
+		return err
+	}
 	shard.filter.Store(nil)
 	shard.flushedHashes = nil
 	shard.flushedTime.Store(nil)

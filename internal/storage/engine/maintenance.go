@@ -68,14 +68,16 @@ func (s *scheduler) Done() {
 	s.notify()
 }
 
-func (s *scheduler) startCompactions() {
+func (s *scheduler) startCompactions() (hasStarted bool) {
 	for int(s.runningCount.Load()) < s.db.GetAllowedWithoutPermission() && s.failure.Load() == nil {
 		s.runningCount.Add(1)
 		if !s.db.Schedule(s) {
 			s.runningCount.Add(-1)
-			return
+			break
 		}
+		hasStarted = true
 	}
+	return hasStarted
 }
 
 func (s *scheduler) addExpiryCandidate(shard *shard) {
@@ -126,7 +128,10 @@ func (e *Engine) runMaintenance() {
 		}
 		hasRewrite := current != nil || s.countExpiryCandidates() > 0
 		if !hasRewrite || mayCompact && e.GetStats().Level0Depth >= uint64(2*e.tuning.Level0Depth) {
-			s.startCompactions()
+			if s.startCompactions() {
+				// The output has no logIndexProperty. After an error the file has lower indexes, which are valid.
+				_ = e.StorePositions()
+			}
 			mayCompact = false
 		}
 		if s.runningCount.Load() == 0 && s.failure.Load() == nil {

@@ -64,6 +64,16 @@ func (e *Engine) ReadRepairPage(ctx context.Context, span keyspace.Span, maxSize
 	return page, nil
 }
 
+// DropExpiredRecords empties the records of page that have expired at the time of state.
+func DropExpiredRecords(page *nodev1.RepairPage, state *nodev1.AppliedState) {
+	shardTime := shardtime.FromState(state)
+	for _, entry := range page.Entries {
+		if _, isLive := getExpiry(entry.Key, entry.Record, &shardTime); !isLive {
+			entry.Record = nil
+		}
+	}
+}
+
 // pinTableFiles lists the tables of span, and returns an iterator that keeps their files from deletion and reuse.
 func (e *Engine) pinTableFiles(span keyspace.Span) ([][]pebble.SSTableInfo, *pebble.Iterator, error) {
 	// The only error is for a live table that Pebble has no file for.

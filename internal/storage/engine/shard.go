@@ -82,6 +82,7 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 		return nil, err
 	}
 	e.setExpiryState(shard, stored.histogram, stored.applied)
+	e.setPosition(span.Shard, stored.applied)
 	return stored.applied, nil
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
-	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // The intact replica has not stored the commit of an idle shard's last entry, which the others have flushed and released.
@@ -46,26 +44,14 @@ func TestDamagedState_OfAnIdleShardIsWrittenAgainBeforeARestart(t *testing.T) {
 	options := newDamageOptions()
 	options.engineTuning.Level0Depth = 1000
 	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
-		const idleShard, busyShard = 2, 1
+		const idleShard = unloadedShard
 		s.stopWorkload()
-		flushIdleShard := func() {
-			for index := range int(2 * s.options.replayBudget / storedValueSize) {
-				s.putRecord(busyShard, index)
-			}
-		}
-		flushIdleShard()
+		s.flushIdleShards()
 		intact := s.putRecord(idleShard, 0)
-		flushIdleShard()
-		// The first and the last block of a new table are cached, so the damaged record has a neighbor on each side.
-		var records []storedRecord
-		transaction := &onelogv1.Request{Idempotency: &onelogv1.Idempotency{Key: []byte("records")}}
-		for index := range 3 {
-			record := storedRecord{fmt.Appendf(nil, "{%s}/%d", intact.key, index), newRandomValue(idleShard, 1+index)}
-			records, transaction.Operations = append(records, record), append(transaction.Operations, newPut(record.key, record.value).Operations...)
-		}
-		s.applyRequest(transaction)
-		lost := records[1]
-		flushIdleShard()
+		s.flushIdleShards()
+		// The first and the last block of a new table are cached.
+		lost := s.putAdjacentRecords("lost", 1)[1]
+		s.flushIdleShards()
 		var reads sync.WaitGroup
 		var flip flippedBit
 		for _, machine := range s.nodes {

@@ -1,0 +1,135 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// A replica that is not loaded may have the only readable copy of a record. Entries hold whole records, so its
+// tables and its log give the records at its commit index without an applied state. The state of such a page has
+// only that index and its term. See journal/unloaded-repair-sources.md.
+
+// maxPageLagBytes bounds the entries that a repair fetches for one page, because it holds its replica's flushes.
+const maxPageLagBytes = 32 << 20
+
+func (s *store) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
+	shard, w := request.ShardId, s.getWorker(request.ShardId)
+	stored := s.log.GetShards()[shard]
+	checkSource := func() (struct{}, error) {
+		if request.ClusterId != s.identity.ClusterId || w.unloaded[shard] == nil || stored.ReplicaID != request.ReplicaId {
+			return struct{}{}, fmt.Errorf("%w: shard %d has no unloaded replica %d of cluster %016x here", consensus.ErrRefused, shard, request.ReplicaId, request.ClusterId)
+		}
+		return struct{}{}, nil
+	}
+	if _, err := callWorker(ctx, w, checkSource); err != nil {
+		return nil, err
+	}
+	span, commitIndex := keyspace.GetSpan(shard, s.shardCount), stored.HardState.Commit
+	page, err := s.engine.ReadRepairPage(ctx, span, repairPageSize, func() (*nodev1.AppliedState, *engine.View, error) {
+		index, err := s.engine.FindMinFlushedIndex(span, stored.ReplicaID)
+		if err != nil {
+			return nil, nil, err
+		} else if index > commitIndex {
+			return nil, nil, fmt.Errorf("the tables of shard %d are at index %d, expected at most the commit index %d", shard, index, commitIndex)
+		}
+		view, err := s.engine.NewView(getFirstRequestedKey(request, span), span.End)
+		return &nodev1.AppliedState{Index: index}, view, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := advancePage(ctx, page, request.Repair.LastKey, commitIndex, func(firstIndex uint64) ([]*raftpb.Entry, error) {
+		return s.log.ReadEntries(shard, firstIndex, commitIndex+1, loadBytes)
+	}); err != nil {
+		return nil, err
+	}
+	page.State.Term = findTerm(stored, commitIndex)
+	// Only an unloaded replica has the log of the start.
+	_, err = callWorker(ctx, w, checkSource)
+	return page, err
+}
+
+// advancePage applies the committed entries after the page's index, up to lastIndex. readEntries returns at least one.
+func advancePage(ctx context.Context, page *nodev1.RepairPage, position []byte, lastIndex uint64, readEntries func(firstIndex uint64) ([]*raftpb.Entry, error)) error {
+	setRecord := func(key, record []byte) { snapshot.SetPageRecord(page, position, key, record) }
+	for page.State.Index < lastIndex {
+		entries, err := readEntries(page.State.Index + 1)
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		for _, entry := range entries[:min(uint64(len(entries)), lastIndex-page.State.Index)] {
+			if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+				if err := kv.VisitRecords(entry.Data, setRecord); err != nil {
+					return err
+				}
+			}
+			page.State.Index = entry.GetIndex()
+		}
+		snapshot.LimitPageSize(page, repairPageSize)
+	}
+	return nil
+}
+
+// fetchUnloadedPages returns pages of the members of a loaded source's state. Each is at that
+// state's index, or at a later one that the target applies before it serves.
+func (r *repair) fetchUnloadedPages(ctx context.Context, state *nodev1.AppliedState, position []byte) []*nodev1.RepairPage {
+	pages := r.fetchPages(ctx, state.GetMembership().GetMembers(), &nodev1.Repair{LastKey: position, AllowsDamage: true})
+	return slices.DeleteFunc(pages, func(page *nodev1.RepairPage) bool {
+		if !r.canUseUnloadedPage(page.State, state) || !r.advanceToState(ctx, page, position, state) {
+			return true
+		}
+		engine.DropExpiredRecords(page, state)
+		return false
+	})
+}
+
+func (r *repair) canUseUnloadedPage(page, state *nodev1.AppliedState) bool {
+	switch {
+	// An earlier release answers for a loaded replica.
+	case page.Membership != nil || consensus.ContradictsHistory(state, page.Index, page.Term):
+		return false
+	case page.Index <= state.Index:
+		return page.Term <= state.Term
+	default:
+		return page.Index <= r.unloadedLog.HardState.Commit && containsEntry(r.unloadedLog, page.Index, page.Term) && containsEntry(r.unloadedLog, state.Index, state.Term)
+	}
+}
+
+// advanceToState reports whether the page has reached the index of state, with entries from the members' logs.
+func (r *repair) advanceToState(ctx context.Context, page *nodev1.RepairPage, position []byte, state *nodev1.AppliedState) bool {
+	maxReceivedBytes := r.receivedBytes + maxPageLagBytes
+	for _, member := range r.listConnectedSources(state.Membership.Members) {
+		fetchEntries := func(firstIndex uint64) ([]*raftpb.Entry, error) {
+			if r.receivedBytes > maxReceivedBytes {
+				return nil, fmt.Errorf("the page lacks more than %d bytes of entries", maxPageLagBytes)
+			}
+			entries, err := r.store.fetchStoredEntries(ctx, r.shard, member, firstIndex)
+			if len(entries) == 0 {
+				return nil, errors.Join(err, fmt.Errorf("node %d has not sent entry %d", member.NodeId, firstIndex))
+			}
+			for _, entry := range entries {
+				r.receivedBytes += int64(len(entry.Data))
+			}
+			return entries, nil
+		}
+		if page.State.Index >= state.Index {
+			break
+		}
+		// A log that has a committed entry has only committed ones before it. After an error, the next member continues.
+		if entries, err := fetchEntries(state.Index); err == nil && entries[0].GetTerm() == state.Term {
+			_ = advancePage(ctx, page, position, state.Index, fetchEntries)
+		}
+	}
+	return page.State.Index >= state.Index
+}

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/storage/logstore"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies(t *testing.T) {
+	state := &nodev1.AppliedState{Index: 10, Term: 3, TermStarts: []*nodev1.TermStart{{Index: 8, Term: 3}}}
+	unloaded := &repair{unloadedLog: logstore.ShardLog{TruncatedIndex: 9, TruncatedTerm: 3, LastIndex: 14, HardState: logstore.HardState{Commit: 12}}}
+	for _, test := range []struct {
+		index, term                 uint64
+		suitsRunning, suitsUnloaded bool
+	}{
+		{7, 2, true, true}, {10, 3, true, true}, {12, 3, false, true},
+		{9, 2, false, false}, {10, 4, false, false}, {12, 4, false, false}, {13, 3, false, false},
+	} {
+		page := &nodev1.AppliedState{Index: test.index, Term: test.term}
+		require.Equal(t, test.suitsRunning, new(repair).canUseUnloadedPage(page, state), "%+v", test)
+		require.Equal(t, test.suitsUnloaded, unloaded.canUseUnloadedPage(page, state), "%+v", test)
+	}
+}

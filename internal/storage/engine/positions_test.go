@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
+	const replicaID, flushedIndex = 7, 100
+	span := testSpans[0]
+	for name, test := range map[string]struct {
+		installed           *nodev1.AppliedState
+		isSalvaged, isKnown bool
+		skippedBootCount    uint64
+	}{
+		"unchanged":       {isKnown: true},
+		"repaired":        {installed: &nodev1.AppliedState{ReplicaId: replicaID, Index: flushedIndex}, isKnown: true},
+		"replaced":        {installed: &nodev1.AppliedState{ReplicaId: replicaID + 1, Index: flushedIndex}},
+		"erased":          {installed: &nodev1.AppliedState{ReplicaId: replicaID, Erased: true}},
+		"salvaged":        {isSalvaged: true},
+		"earlier_release": {skippedBootCount: 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, tables := openLayeredEngine(t, rand.New(rand.NewPCG(1, 1)))
+			require.NoError(t, d.device.FlipBit(tables[1].Path, 8*tables[1].Size/2))
+			d.reopen()
+			d.LoadPositions(1)
+			require.NoError(t, d.Flush(t.Context(), []FlushRequest{{Span: span, State: &nodev1.AppliedState{ReplicaId: replicaID, Index: flushedIndex}}}))
+			require.NoError(t, d.StorePositions())
+			if test.installed != nil {
+				require.NoError(t, d.NewInstaller(span).Commit(t.Context(), test.installed))
+			} else if test.isSalvaged {
+				d.salvageFirstShard()
+			}
+
+			// This engine reads no state key.
+			restarted, err := Open(makeOptions(d.device.Clone(), &callbackLog{}))
+			require.NoError(t, err)
+			defer restarted.Close()
+			restarted.LoadPositions(2 + test.skippedBootCount)
+			if index, err := restarted.FindMinFlushedIndex(span, replicaID); test.isKnown {
+				require.NoError(t, err, name)
+				require.EqualValues(t, flushedIndex, index, name)
+			} else {
+				require.ErrorIs(t, err, ErrDamaged, name)
+			}
+		})
+	}
+}

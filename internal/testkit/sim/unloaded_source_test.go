@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// unloadedShard gets no entries from the writes to testedShard that flush it.
+const unloadedShard = 2
+
+func (s *simulation) flushIdleShards() {
+	for index := range int(2 * s.options.replayBudget / storedValueSize) {
+		s.putRecord(testedShard, index)
+	}
+}
+
+// putAdjacentRecords writes three records at once, so the second is in neither the first nor the last block of a table.
+func (s *simulation) putAdjacentRecords(name string, firstValueIndex int) (records []storedRecord) {
+	transaction := &onelogv1.Request{Idempotency: &onelogv1.Idempotency{Key: fmt.Append(nil, name, firstValueIndex)}}
+	for index := range 3 {
+		record := storedRecord{fmt.Appendf(nil, "{%s}/%d", s.getKey(unloadedShard, name), index), newRandomValue(unloadedShard, firstValueIndex+index)}
+		records, transaction.Operations = append(records, record), append(transaction.Operations, newPut(record.key, record.value).Operations...)
+	}
+	s.applyRequest(transaction)
+	return records
+}
+
+// Every loaded replica lacks two records. The tables of the others have an outdated version of one of them.
+func TestUnloadedReplicas_AreSourcesOfARepair(t *testing.T) {
+	for name, loadedCount := range map[string]int{"loaded_minority": 1, "loaded_majority": 3} {
+		t.Run(name, func(t *testing.T) {
+			options := newDamageOptions()
+			options.engineTuning.Level0Depth = 1000
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				loaded, unloaded := s.nodes[:loadedCount], s.nodes[loadedCount:]
+				s.flushIdleShards()
+				old := s.putAdjacentRecords("old", 0)
+				s.flushIdleShards()
+				s.putAdjacentRecords("replaced", 10)
+				s.flushIdleShards()
+				for _, machine := range unloaded {
+					machine.heldShard.Store(unloadedShard)
+				}
+				replaced := s.putAdjacentRecords("replaced", 20)
+				// This append stores the commit index of the previous one.
+				last := s.putRecord(unloadedShard, 30)
+				// More writes than these flushes need would truncate the entries that the unloaded replicas lack.
+				lastIndex := findReplica(s.waitUntilBalanced().leaders[unloadedShard].requireStatus(), unloadedShard).LastIndex
+				for _, machine := range loaded {
+					for index := 0; findReplica(machine.requireStatus(), unloadedShard).FlushedIndex < lastIndex; index++ {
+						require.Less(s.t, index, 1000)
+						s.putRecord(testedShard, index)
+						time.Sleep(20 * time.Millisecond)
+					}
+				}
+				s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+				for _, machine := range loaded {
+					machine.flipBitInValue(isTableFile, old[1].value)
+					machine.flipBitInValue(isTableFile, replaced[1].value)
+				}
+				for _, machine := range unloaded {
+					machine.flipBitInStates(unloadedShard)
+				}
+				s.healAll()
+				s.scrubUntilRepaired()
+				s.requireRecords(append(append(old, replaced...), last))
+			})
+		})
+	}
+}
+
+func TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther(t *testing.T) {
+	runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		s.waitUntilBalanced()
+		records := s.storeLogRecords([]uint32{unloadedShard, unloadedShard, unloadedShard, unloadedShard, unloadedShard})
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		for index, machine := range s.nodes {
+			machine.flipBitInValue(isLogFile, records[index].value)
+		}
+		s.healAll()
+		s.requireRecords(records)
+		s.scrubUntilRepaired()
+	})
+}
