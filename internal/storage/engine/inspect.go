@@ -55,9 +55,8 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	if err == nil {
 		err = verifyManifest(fs, directory)
 	}
-	e := newEngine(Options{FS: fs, Directory: directory})
+	e := newReadOnlyEngine(fs, directory)
 	defer e.cancel(ErrClosed)
-	e.pebbleOptions.ReadOnly, e.pebbleOptions.DisableConsistencyCheck = true, true
 	if err == nil {
 		err = e.openPebble()
 	}
@@ -91,6 +90,12 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 		report.Problems = append(report.Problems, fmt.Sprintf("read shard states: %v", err))
 	}
 	return report, nil
+}
+
+func newReadOnlyEngine(fs disk.FS, directory string) *Engine {
+	e := newEngine(Options{FS: fs, Directory: directory})
+	e.pebbleOptions.ReadOnly, e.pebbleOptions.DisableConsistencyCheck = true, true
+	return e
 }
 
 func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }

@@ -8,9 +8,11 @@ import (
 	"io"
 	"math/bits"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -19,6 +21,9 @@ import (
 // A MANIFEST record is a sequence of chunks, each with a checksum (4 bytes), a
 // size (2), a type (1) and a payload.
 const chunkHeaderSize = 7
+
+// openManifestCount is the number of files of at most the MANIFEST's size that Open adds.
+const openManifestCount = 3
 
 func isManifest(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }
 
@@ -69,6 +74,13 @@ func (e *Engine) recoverManifest() error {
 	} else if err != nil {
 		return err
 	}
+	// The copy keeps every record that counts if a power loss tears the write in place.
+	if copyError == nil && copiedSize <= validSize && errors.Is(e.checkFreeSpace(openManifestCount*uint64(len(data))), ErrNoSpace) {
+		// Open reports any damage, and may fit without this.
+		if err := e.removeObsoleteTables(path, data); err != nil {
+			e.options.Logger.Warn("cannot free the space of obsolete tables", "error", err)
+		}
+	}
 	if err := disk.ReplaceFile(fs, path, data); err != nil {
 		return err
 	}
@@ -83,6 +95,43 @@ func (e *Engine) recoverManifest() error {
 		return err
 	}
 	return disk.IgnoreFullDisk(disk.ReplaceFile(fs, path+disk.CopySuffix, data))
+}
+
+// removeObsoleteTables deletes pooled files and the output of an interrupted compaction, which may fill the disk.
+// Pebble does so only after it has written a new MANIFEST. data is the content of the MANIFEST at path.
+func (e *Engine) removeObsoleteTables(path string, data []byte) error {
+	fs, directory := e.options.FS, e.options.Directory
+	readOnly := newReadOnlyEngine(fs, directory)
+	defer readOnly.cancel(ErrClosed)
+	if err := readOnly.openPebble(); err != nil {
+		return err
+	}
+	levels, err := readOnly.db.SSTables()
+	if err := errors.Join(err, readOnly.db.Close()); err != nil {
+		return err
+	}
+	liveNames := map[string]bool{}
+	for _, table := range slices.Concat(levels...) {
+		liveNames[getFileName(table)] = true
+	}
+	names, err := fs.List(directory)
+	if names = slices.DeleteFunc(names, func(name string) bool { return !isTable(name) || liveNames[name] }); err != nil || len(names) == 0 {
+		return err
+	}
+	// The record that has made a table obsolete must be durable first. A write in place needs no space.
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(bytes.Clone(data), 0); err == nil {
+		err = file.Sync()
+	}
+	err = errors.Join(err, file.Close())
+	for index := 0; err == nil && index < len(names); index++ {
+		err = fs.Remove(fs.PathJoin(directory, names[index]))
+	}
+	// A journaling file system reuses the blocks only after this sync.
+	return errors.Join(err, disk.SyncDirectory(fs, directory))
 }
 
 // verifyManifest checks the current MANIFEST, and its copy if there is one.
