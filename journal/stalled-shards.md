@@ -24,6 +24,9 @@
 
 **Tests.** `TestFailedFlushes_OfNineShardsStopNoOtherShard` and `TestRecordFlushFailure_EndsTheLagAndKeepsTheEntries`. The check's script now completes its 3,000 puts on a real process.
 
+**What remains.** `test/repro/hanging_flushes_throttle_node.py` delays nine syncs with strace. Another shard then stopped after 82 of 512 puts, and with eight it took all. The ninth flush gets no overdue slot, so its job never ends.
+More slots would leave a thread per replica waiting on a disk that hangs entirely, and were not tried.
+
 ## One stalled shard stopped the node in an extended segment
 
 **Found by** `TestFaultyFlush_OfOneShardStopsNoOtherShardOfItsWorker`, which failed with 11 of 24 schedules once the age limit was 64 KiB lower.
