@@ -16,9 +16,9 @@ The shard applies the limits of the retry deadline to that age too. The age is t
 | Ask for the time before a late attempt, and lower the deadline | It needs a round trip, and relays hide the shard's time |
 | A new time epoch at each start of all nodes | Every call with an unanswered attempt would end as unknown after such a start |
 
-**What remains.** The age lacks time in a socket, a suspension of the client's machine, and a node's own attempts for HTTP and unary requests. Earlier releases neither send nor check it.
+**What remained,** until [a later fix](held-calls.md). The age lacked time in a socket, a suspension of the client's machine, and a node's own attempts for HTTP and unary requests. Earlier releases neither send nor check it.
 In those cases an attempt can apply again only if its delay equals the step within a grace period, and exceeds the rest of the retention.
 
 **Cost.** Up to 6 bytes in attempts that are at least 30 s old. With correct clocks, it refuses only what the deadline refuses.
 
-**Tests.** `TestCall_DatedBeforeAnUnloggedStepBackAppliesOnceAfterAnyDelay`, `TestCall_DatedBeforeAnUnloggedStepBackGetsNoResultOfALaterWrite` and `TestEncodeBatch_SendsTheCallAgeFromTheShortestRetryDeadlineOn`.
+**Tests.** `TestCall_DatedBeforeAnUnloggedStepBackAppliesOnceAfterAnyDelay`, `TestCall_DatedBeforeAnUnloggedStepBackGetsNoResultOfALaterWrite` and `TestEncodeBatch_SendsTheCallAge`.

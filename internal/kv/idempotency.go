@@ -113,12 +113,12 @@ func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, ope
 // attempt may have expired. The one that it has found can then be that of a later write.
 func (e *Evaluator) checkReplacement(message *onelogv1.Request) *onelogv1.Response {
 	if message.RetryDeadlineMs > e.time.Deadline-min(e.time.Deadline, request.GetRetentionMs(message.Idempotency)) && !e.precedesRewind(message) {
-		return checkCallAge(message, request.GetRetentionMs(message.Idempotency)+uint64(request.GetRetryDurationMs(message.Idempotency)))
+		return checkCallAge(message, request.GetMaxResultAgeMs(message.Idempotency))
 	}
 	return e.checkRetryDeadline(message)
 }
 
-// checkCallAge refuses an attempt that is at least maxAgeMs old by its sender's monotonic clock. Its retry deadline
+// checkCallAge refuses an attempt that is at least maxAgeMs old. Its retry deadline
 // does not show that if cluster time was set back while no leader ran, because the shard may then log no rewind.
 func checkCallAge(message *onelogv1.Request, maxAgeMs uint64) *onelogv1.Response {
 	if uint64(message.CallAgeMs) < maxAgeMs {

@@ -79,8 +79,10 @@ type call struct {
 	retryOrigin time.Duration
 	// clusterStartMs is the cluster time at Router.startTime from which the expiry or the retry deadline was computed.
 	clusterStartMs int64
-	// wallOriginMs is retryOrigin by the wall clock, in Unix milliseconds.
+	// wallOriginMs is retryOrigin by the wall clock, in Unix milliseconds. It is immutable.
 	wallOriginMs int64
+	// priorAgeMs is the Request.call_age_ms at startedAt.
+	priorAgeMs uint32
 	// repeatableUntil is 0 unless the leader may be of a release that ignores the retry deadline.
 	repeatableUntil time.Duration
 	// deadline is that of ctx, or 0.
@@ -127,7 +129,7 @@ func (a attempt) markSent() bool  { return a.call.state.CompareAndSwap(2*a.numbe
 func (a attempt) isCurrent() bool { return a.call.state.Load()/2 == a.number }
 
 func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot uint16, done func(*onelogv1.Response), now time.Duration) *call {
-	c := &call{ctx: ctx, done: done, callerID: message.Id, slot: slot, startedAt: now, isRead: request.IsRead(message)}
+	c := &call{ctx: ctx, done: done, callerID: message.Id, slot: slot, startedAt: now, priorAgeMs: message.CallAgeMs, isRead: request.IsRead(message)}
 	c.acceptsFollower = request.GetConsistency(message) != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	c.isRepeatable = c.isRead || request.HasIdentity(message)
 	if deadline, ok := ctx.Deadline(); ok {
@@ -141,6 +143,7 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 	capacity := size
 	if !c.isRepeatable && !r.config.IsForwarder {
 		c.isRepeatable, c.expiresAt = true, now+min(max(c.deadline-now, MinSessionLifetime), request.MaxRetryDuration)
+		c.retryOrigin, c.wallOriginMs = now, time.Now().UnixMilli()
 		capacity += maxSessionSize
 	} else if !r.config.IsForwarder && request.NeedsRetryDeadline(message) {
 		c.retryDurationMs = request.GetRetryDurationMs(message.Idempotency)

@@ -45,9 +45,22 @@ func (c *call) isUndated() bool { return c.retryDurationMs != 0 && c.clusterStar
 
 // includeSuspension adds to the call's age the time for which this machine was suspended, which only its wall clock shows.
 func (c *call) includeSuspension(now time.Duration, wallMs int64) {
-	if c.retryDurationMs != 0 {
-		c.retryOrigin = min(c.retryOrigin, now-time.Duration(wallMs-c.wallOriginMs)*time.Millisecond)
+	if c.retryDurationMs != 0 || c.expiresAt != 0 {
+		c.retryOrigin = min(c.retryOrigin, now-c.getWallAge(wallMs))
 	}
+}
+
+func (c *call) getWallAge(wallMs int64) time.Duration {
+	return time.Duration(wallMs-c.wallOriginMs) * time.Millisecond
+}
+
+// getAgeMs returns the Request.call_age_ms of an attempt. It includes a suspension if this router has dated the call. It needs no lock.
+func (c *call) getAgeMs(now time.Duration, wallMs int64) uint32 {
+	age := now - c.startedAt
+	if c.retryDurationMs != 0 {
+		age = max(age, c.getWallAge(wallMs))
+	}
+	return request.AddCallAge(c.priorAgeMs, age)
 }
 
 // renewExpiry repeats a call with an expiry from the shard's own time, after cluster
@@ -97,11 +110,7 @@ func (c *call) delayRenewal(response *onelogv1.Response, now time.Duration) (isD
 // renewEpoch repeats a call that has begun after the shard's time was set back, with its previous expiry. The
 // shard has dropped no result of it before that expiry, so an earlier attempt may have taken effect.
 func (s *shard) renewEpoch(c *call, response *onelogv1.Response, now time.Duration) (isRenewed bool) {
-	startTime := c.retryOrigin
-	if c.expiresAt != 0 {
-		startTime = c.startedAt
-	}
-	epoch := request.GetCallEpoch(response, now-startTime)
+	epoch := request.GetCallEpoch(response, now-c.retryOrigin)
 	if epoch == 0 || c.expiresAt == 0 && c.retryDurationMs == 0 || c.renewalCount == request.MaxRenewalCount {
 		return false
 	}

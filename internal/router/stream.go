@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,9 @@ import (
 
 // maxFramingSize bounds what a batch adds to an encoded request: tag, length, ID, timeout and call age.
 const maxFramingSize = 28
+
+// minSentAgeMs is the lowest call age that is sent. A result outlasts the limit of the age by more.
+const minSentAgeMs = 1000
 
 // clockStep makes the next batch the fastest that the node has seen, which restarts its estimate of delays.
 const clockStep = 24 * time.Hour
@@ -224,7 +226,7 @@ func takeBatch(attempts []attempt) (batch []attempt, size int, remaining []attem
 // encodeBatch overwrites buffer with the frame of a RequestBatch. The ID and the timeout
 // follow the encoded request, and so override the caller's.
 func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
-	now := l.router.getNow()
+	now, wallMs := l.router.getNow(), time.Now().UnixMilli()
 	sentAtMs := uint64(now.Milliseconds()) + 1 + l.clockSteps.Load()*uint64(clockStep.Milliseconds())
 	buffer = slices.Grow(buffer[:0], rpc.FrameHeaderSize+maxFramingSize+size)[:rpc.FrameHeaderSize]
 	buffer = appendVarintField(buffer, rpc.BatchDisableForwardingField, protowire.EncodeBool(!attempts[0].allowsForwarding))
@@ -239,8 +241,8 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 			}
 			suffix = appendVarintField(suffix, rpc.RequestTimeoutField, uint64(request.ConvertTimeout(timeout)))
 		}
-		if age := now - a.call.startedAt; age >= request.MinRetryDuration {
-			suffix = appendVarintField(suffix, rpc.RequestCallAgeField, uint64(min(age.Milliseconds(), math.MaxUint32)))
+		if ageMs := a.call.getAgeMs(now, wallMs); ageMs >= minSentAgeMs {
+			suffix = appendVarintField(suffix, rpc.RequestCallAgeField, uint64(ageMs))
 		}
 		buffer = protowire.AppendTag(buffer, rpc.BatchRequestsField, protowire.BytesType)
 		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+len(suffix)))

@@ -27,3 +27,17 @@ func TestRenewExpiry_CountsASuspensionAfterTheStartOfTheCall(t *testing.T) {
 	require.NoError(t, message.UnmarshalVT(c.encoded))
 	require.Less(t, message.RetryDeadlineMs, uint64(shardTimeMs))
 }
+
+func TestRenewEpoch_CountsASuspensionOfASessionCall(t *testing.T) {
+	r := New(Config{}, &onelogv1.Routing{Shards: []*onelogv1.Routing_Shard{{}}})
+	defer r.Close()
+	refusal := &onelogv1.Response{Outcome: request.Unknown, Error: &onelogv1.Error{
+		Code: onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED, TimeEpoch: &onelogv1.TimeEpoch{Epoch: 2, AgeMs: 600_000},
+	}}
+	for suspension, expected := range map[time.Duration]bool{0: true, time.Hour: false} {
+		c := r.newCall(t.Context(), &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, 0, nil, r.getNow())
+		c.wallOriginMs, c.isHeld, c.isUnknown = c.wallOriginMs-suspension.Milliseconds(), true, true
+		s := &shard{router: r, head: c}
+		require.Equal(t, expected, s.retryCall(attempt{call: c}, nil, refusal, r.getNow()), "suspension %s", suspension)
+	}
+}

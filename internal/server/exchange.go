@@ -107,6 +107,7 @@ func (e *exchange) startAttempt() {
 		e.finishExchange(request.NewRefusal(e.message.Id, request.NewAbandonedError()))
 		return
 	}
+	e.updateCallAge(e.message, now)
 	if !e.isForwarded {
 		s.config.Node.Submit([]node.Call{e.newCall(now)})
 		return

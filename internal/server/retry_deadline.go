@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -16,7 +17,9 @@ type retryDeadline struct {
 	// arrivedAt is the server's uptime from which the deadline counts.
 	arrivedAt time.Duration
 	// wallLead is Server.getWallLead from before any suspension during which the request may have been in its socket.
-	wallLead              time.Duration
+	wallLead time.Duration
+	// sentAgeMs is the Request.call_age_ms with which the request was sent.
+	sentAgeMs             uint32
 	remainingRenewalCount uint8
 	// isUndated is set while the deadline counts from the time 0, so that no attempt can have taken effect.
 	isUndated bool
@@ -36,6 +39,29 @@ func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server,
 		d.remainingRenewalCount, d.wallLead = request.MaxRenewalCount, time.Duration(s.pauses.minWallLead.Load())
 		d.setDeadline(message, s.getUptime()-d.arrivedAt, s.getCallTime(view.topology), view.timeEpochs[shard].Load())
 	}
+	d.sentAgeMs = message.CallAgeMs
+}
+
+// updateCallAge precedes each attempt. It adds the time for which the request has waited in front of this node and in it.
+func (d *retryDeadline) updateCallAge(message *onelogv1.Request, now time.Duration) {
+	if message.RetryDeadlineMs != 0 {
+		message.CallAgeMs = request.AddCallAge(d.sentAgeMs, now-d.arrivedAt)
+	}
+}
+
+// checkDelay refuses the first attempt for a sender's retry deadline if only its delay has made it too old. That delay
+// can be overestimated after a pause or a suspension, so the sender must retry with its own age instead of ending as unknown.
+func (d *retryDeadline) checkDelay(message *onelogv1.Request) *onelogv1.Error {
+	if message.Idempotency == nil {
+		return nil
+	}
+	for _, limitMs := range [...]uint64{uint64(request.GetRetryDurationMs(message.Idempotency)), request.GetMaxResultAgeMs(message.Idempotency)} {
+		if uint64(d.sentAgeMs) < limitMs && limitMs <= uint64(message.CallAgeMs) {
+			return request.NewRefusalError(request.ReasonAbandoned,
+				fmt.Sprintf("a delay may have raised call_age_ms from %d to %d, the limit is %d", d.sentAgeMs, message.CallAgeMs, limitMs))
+		}
+	}
+	return nil
 }
 
 // renewDeadline reports whether the shard has refused the deadline, and message now has one from the shard's time.

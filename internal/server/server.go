@@ -229,6 +229,7 @@ func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView
 	if needsLeader && view.isLedElsewhere(shard) {
 		return s.forwardRequest(ctx, l, view, message, isUnknown)
 	}
+	l.updateCallAge(message, s.getUptime())
 	s.config.Node.Submit([]node.Call{{
 		Shard: shard, Request: message, Sink: l, Account: l.account, ReservedSize: l.size, Context: ctx, ClientLoad: uint32(s.unaryCount.Load()),
 	}})
@@ -253,6 +254,7 @@ func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView
 func (s *Server) forwardRequest(ctx context.Context, l *lease, view *clusterView, message *onelogv1.Request, isUnknown bool) *onelogv1.Response {
 	s.metrics.forwardedCount.Inc()
 	l.limitForwarded(message, 0)
+	l.updateCallAge(message, s.getUptime())
 	response := detachResponse(view.router.Do(l.addHistory(ctx, message, s, isUnknown), message))
 	l.chargeResponse(response)
 	return response

@@ -169,10 +169,20 @@ func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure 
 	if r.requestCount++; r.requestCount%samplingInterval == 0 {
 		e.startTime = now
 	}
-	if e.shard, failure = r.caller.admitRequest(e.batch.view, e.message); failure == nil {
-		coverUndatedRetries(e.message)
-		e.arrivedAt = min(r.arrivedAt, e.batch.sentAt)
-		e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)
+	if e.shard, failure = r.caller.admitRequest(e.batch.view, e.message); failure != nil {
+		return failure
+	}
+	coverUndatedRetries(e.message)
+	isDatedBySender := e.message.RetryDeadlineMs != 0
+	// Only a sender with timeouts corrects sent_at_ms after a suspension. Any other would be refused for hours.
+	if e.arrivedAt = r.arrivedAt; !isDatedBySender || e.message.TimeoutMs != 0 {
+		e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)
+	}
+	e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)
+	if e.updateCallAge(e.message, now); isDatedBySender {
+		if failure = e.checkDelay(e.message); failure != nil {
+			r.server.config.Node.CountRefusal(request.ReasonAbandoned)
+		}
 	}
 	return failure
 }

@@ -7,6 +7,21 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "session_epoch_ignores_suspension",
+		replacements: []replacement{{"internal/router/session.go", "c.retryDurationMs != 0 || c.expiresAt != 0", "c.retryDurationMs != 0"}},
+		tests:        []testName{{"internal/router", "TestRenewEpoch_CountsASuspensionOfASessionCall"}},
+	},
+	{
+		name:         "call_age_omits_suspension",
+		replacements: []replacement{{"internal/router/session.go", "age = max(age, c.getWallAge(wallMs))", ""}},
+		tests:        []testName{{"internal/router", "TestEncodeBatch_SendsTheCallAge"}},
+	},
+	{
+		name:         "call_age_omits_delay",
+		replacements: []replacement{{"internal/server/retry_deadline.go", "now-d.arrivedAt)\n\t}", "0)\n\t}"}},
+		tests:        []testName{{"internal/server", "TestHTTP_CountsTheCallAgeFromTheHeaders"}},
+	},
+	{
 		name:         "ttl_ignores_opposite_clock",
 		replacements: []replacement{{"internal/clock/bounds.go", "IsAgreement(latest, offset)", "true"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByClocksOnBothSidesOfClusterTime")},
@@ -33,8 +48,8 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "call_age_is_not_sent",
-		replacements: []replacement{{"internal/router/stream.go", "age >= request.MinRetryDuration", "false"}},
-		tests:        []testName{{"internal/router", "TestEncodeBatch_SendsTheCallAgeFromTheShortestRetryDeadlineOn"}},
+		replacements: []replacement{{"internal/router/stream.go", "ageMs >= minSentAgeMs", "false"}},
+		tests:        []testName{{"internal/router", "TestEncodeBatch_SendsTheCallAge"}},
 	},
 	{
 		name:         "running_node_is_not_asked",

@@ -997,8 +997,8 @@ type Request struct {
 	RetryTimeEpoch uint64 `protobuf:"varint,11,opt,name=retry_time_epoch,json=retryTimeEpoch,proto3" json:"retry_time_epoch,omitempty"`
 	// Stream only, with one unconditional put and a session, and only if Routing.tracks_imports is set.
 	ImportPosition *ImportPosition `protobuf:"bytes,12,opt,name=import_position,json=importPosition,proto3" json:"import_position,omitempty"`
-	// With retry_deadline_ms: a lower bound of the monotonic time since the call's start. It shows that the
-	// deadline has passed even if cluster time was set back. An attempt before the deadline may omit it.
+	// With retry_deadline_ms: the time since the call's start, to which nodes add their delays. It shows that the
+	// deadline has passed even if cluster time was set back. An age below 1 second may be omitted.
 	CallAgeMs     uint32 `protobuf:"varint,13,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
