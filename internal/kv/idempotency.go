@@ -37,8 +37,10 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 			return refusal
 		}
 		response := decodeResult(stored, fingerprint, index)
+		// No call starts after the present, so the clock that has dated it is ahead by that difference.
+		datingErrorMs := min(callStart-min(callStart, e.getMeasuredTime()), maxDatingErrorMs)
 		// An imported record names no grace period.
-		response.IsPastRetention = callStart+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
+		response.IsPastRetention = callStart-datingErrorMs+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
 		if response.Outcome == request.Applied {
 			return response
 		}
@@ -46,7 +48,7 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		if response.IsPastRetention && stored.Version > 1 {
 			return &onelogv1.Response{Outcome: request.Unknown, Error: request.NewPastRetentionError()}
 		}
-		e.extendGrace(task, index+offset, graceMs, scratch)
+		e.extendGrace(task, index+offset, callStart, graceMs, scratch)
 		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
@@ -73,9 +75,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 // extendGrace keeps the record at index until the retry deadline of every earlier transmission of task has passed.
 // The start of a call is only a lower bound, so one that was sent earlier can have a later start, but not after the present.
 // The end of the retention stays. That of an imported record is its expiry.
-func (e *Evaluator) extendGrace(task *Task, index int, graceMs uint64, scratch *Scratch) {
+func (e *Evaluator) extendGrace(task *Task, index int, callStart, graceMs uint64, scratch *Scratch) {
 	stored, now := scratch.records[index], e.getMeasuredTime()
-	if task.Request.RetryDeadlineMs == 0 || now+cmp.Or(stored.Version-1, graceMs+maxDatingErrorMs) <= stored.ExpiresAt {
+	if task.Request.RetryDeadlineMs == 0 || max(now, callStart)+cmp.Or(stored.Version-1, graceMs+maxDatingErrorMs) <= stored.ExpiresAt {
 		return
 	}
 	retentionEnd := stored.ExpiresAt - (stored.Version - 1)

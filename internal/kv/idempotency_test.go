@@ -250,3 +250,15 @@ func TestGraceBound_NeedsFormatVersion4(t *testing.T) {
 	shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
 	require.Empty(t, shard.state.Export().GraceBounds)
 }
+
+func TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention(t *testing.T) {
+	for delayMs := uint64(0); delayMs <= 2*minExtensionMs; delayMs += 1000 {
+		shard := newTimedShard(t)
+		decline := shard.applyAttempt(0, shard.startDebit(-1))
+		shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
+		repeat := shard.startDebit(-1)
+		repeat.RetryDeadlineMs += 2 * clock.MaxDeviationMs
+		require.Equal(t, decline.Outcome, shard.applyAttempt(0, repeat.CloneVT()).Outcome)
+		require.NotEqual(t, request.Applied, shard.applyAttempt(delayMs, repeat).Outcome, "delay %d ms", delayMs)
+	}
+}

@@ -7,6 +7,11 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "later_clock_ends_retention",
+		replacements: []replacement{{"internal/kv/idempotency.go", "callStart-datingErrorMs", "callStart-0*datingErrorMs"}},
+		tests:        []testName{{"internal/kv", "TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention"}},
+	},
+	{
 		name:         "session_epoch_ignores_suspension",
 		replacements: []replacement{{"internal/router/session.go", "c.retryDurationMs != 0 || c.expiresAt != 0", "c.retryDurationMs != 0"}},
 		tests:        []testName{{"internal/router", "TestRenewEpoch_CountsASuspensionOfASessionCall"}},
