@@ -19,7 +19,8 @@ func RestrictDirectory(path string) error {
 	if info, err := os.Stat(filepath.Join(path, identityName)); err == nil && info.Mode()&foreignModeBits != 0 {
 		failure = restrictFile(path)
 	}
-	for _, name := range []string{LockName, identityName, topologyName, identityName + disk.CopySuffix, topologyName + disk.CopySuffix, damagedName, formerNodesName, discardName, preparedJoinName, clockLeadsName} {
+	for _, name := range []string{LockName, identityName, topologyName, identityName + disk.CopySuffix, topologyName + disk.CopySuffix,
+		identityName + disk.TemporarySuffix, topologyName + disk.TemporarySuffix, damagedName, formerNodesName, discardName, preparedJoinName, clockLeadsName} {
 		failure = errors.Join(failure, restrictFile(filepath.Join(path, name)))
 	}
 	for _, name := range []string{LogName, TablesName} {

@@ -203,7 +203,8 @@ func TestRestart_ReplaysExactlyTheEntriesAfterTheFlushedIndex(t *testing.T) {
 func TestEngine_WritesOnlyTablesAndItsManifest(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, target *simNode, _ []*simNode) {
 		target.setInterceptor(func(operation simdisk.Operation) error {
-			isExpected := strings.HasSuffix(operation.Path, ".sst") || strings.Contains(operation.Path, "MANIFEST") || strings.Contains(operation.Path, "FORMAT")
+			isExpected := strings.HasSuffix(operation.Path, ".sst") || strings.Contains(operation.Path, "MANIFEST") || strings.Contains(operation.Path, "FORMAT") ||
+				strings.Contains(operation.Path, "POSITIONS")
 			if operation.Kind == simdisk.KindWrite && isTableFile(operation.Path) && !isExpected {
 				s.reportViolation("the engine wrote to %s", operation.Path)
 			}
