@@ -16,6 +16,6 @@ The marker stays in two cases, in which the [argument](outdated-marker.md#why-it
 A running replica applies its own log up to the source's index before it installs anything, so its repair skips no membership.
 
 **Cost.** A replica that was not loaded and has missed entries no longer completes a bare majority, if its state was unreadable and the shard's membership has ever changed, or if it has missed a change.
-`status` names the wait, and one more voter or `trust-disks` ends it. `test/repro/repaired_voter_blocks_majority.py` shows it. The index of the last change in the applied state would narrow the wait, and was not built.
+`status` names the wait, and one more voter or `trust-disks` ends it. [A later fix](repaired-voter-blocks-majority.md) narrows the wait.
 
 **Tests.** `TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine` with the mutation `marker_outlives_repair`, and `TestRepairedReplica_ThatSkipsNoMembershipCompletesABareMajority`.

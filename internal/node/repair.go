@@ -441,7 +441,7 @@ func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.In
 	}
 	// The marker needs witnesses in each membership since the log's own, and a state beyond the log may skip some.
 	// It is cleared first, so that no restart finds it beside that state. See journal/repair-admits-old-disk.md.
-	if state.Membership.Version > t.replica.minMembershipVersion && !containsEntry(w.store.log.GetShards()[t.shard], state.Index, state.Term) {
+	if state.Membership.Version > t.replica.minMembershipVersion && w.store.config.Marker.IsCurrent(t.shard) && w.store.maySkipMembership(ctx, t.shard, state) {
 		w.store.config.Marker.ClearCurrent(t.shard)
 	}
 	if err := installer.Commit(ctx, state); err != nil {

@@ -1,6 +1,6 @@
-"""A repair that skips log entries discards the marker, if the shard's membership has ever changed.
+"""A repair that skips a membership change discards the marker.
 
-X is rebuilt while all five nodes run. R then stops, misses writes, and gets a flipped bit in each table of the shard. Two other nodes fail,
+R stops, misses the rebuild of X and some writes, and gets a flipped bit in each table of the shard. Two other nodes fail,
 and R starts on its machine with its current disk. It is repaired, but waits for a comparison. --control flips no bit.
 """
 import glob
@@ -17,15 +17,16 @@ def main():
     with Fleet(5) as fleet:
         fleet.create_cluster(shard_count=1, replica_count=5)
         damaged_id, rebuilt_id, remaining_id, *failed_ids = fleet.node_ids
-        fleet.kill_nodes([rebuilt_id])
-        shutil.rmtree(fleet.get_path(rebuilt_id))
-        fleet.start_node(rebuilt_id)
-        wait_for_setup(lambda: fleet.send_request(rebuilt_id, "GET", "/readyz")[0] == 200, 40, "X was not rebuilt")
         # The log exceeds its replay budget, so the shard flushes.
         for _ in range(80):
             fleet.send_until_definite([remaining_id], "PUT", format_path("kv", "filler"), os.urandom(256 << 10))
         time.sleep(3)
         fleet.kill_nodes([damaged_id])
+        fleet.kill_nodes([rebuilt_id])
+        shutil.rmtree(fleet.get_path(rebuilt_id))
+        fleet.start_node(rebuilt_id)
+        wait_for_setup(lambda: fleet.send_request(rebuilt_id, "GET", "/readyz")[0] == 200, 40, "X was not rebuilt")
+        time.sleep(3)
         acknowledged = fleet.increment_key([remaining_id], "balance", 5)
         fleet.kill_nodes(failed_ids)
         table_paths = [path for path in glob.glob(os.path.join(fleet.get_path(damaged_id), "tables", "*.sst")) if os.path.getsize(path) > 256 << 10]

@@ -47,16 +47,21 @@ func TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T
 }
 
 func TestRepairedReplica_ThatSkipsNoMembershipCompletesABareMajority(t *testing.T) {
-	for name, hasRebuild := range map[string]bool{"first_membership_and_shorter_log": false, "later_membership_and_whole_log": true} {
+	for name, test := range map[string]struct{ hasRebuild, missesWrite bool }{
+		"first_membership_and_shorter_log": {false, true},
+		"later_membership_and_whole_log":   {true, false},
+		"later_membership_and_shorter_log": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			options := newDamageOptions()
 			options.shardCount = 1
 			runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
 				records, damaged := s.storeRecords(testedShard), followers[0]
-				if s.stopWorkload(); hasRebuild {
+				if s.stopWorkload(); test.hasRebuild {
 					s.rebuildNode(followers[1])
 					s.waitUntilBalanced()
-				} else {
+				}
+				if test.missesWrite {
 					damaged.crashProcess(simdisk.ProcessCrash)
 					records = append(records, s.putRecord(testedShard, storedKeyCount))
 					time.Sleep(time.Second)

@@ -1,0 +1,9 @@
+package main
+
+func init() {
+	mutations = append(mutations, mutation{
+		name:         "marker_outlives_skipped_membership",
+		replacements: []replacement{{"internal/node/repair_marker.go", "e.GetType() != raftpb.EntryNormal", "false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	})
+}
