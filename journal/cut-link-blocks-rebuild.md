@@ -1,18 +1,28 @@
-# With three replicas, one cut link blocks a rebuild
+# With three replicas, one cut link blocked a rebuild
 
-This bug is open. An independent check by a model emptied one of three nodes, and cut its link to the leader or to the follower. All shards kept two voters and a learner for as long as the link was cut.
-With five replicas, two cut links have the same effect. The release of format 4 has the bug too. Its known issue had been deleted after [a fix](controller-relay.md) whose test had only five replicas.
+An independent check by a model emptied one of three nodes, and cut its link to the leader or to the follower. All shards kept two voters and a learner for as long as the link was cut.
+With five replicas, two cut links had the same effect. The release of format 4 has the bug too. Its known issue had been deleted after [a fix](controller-relay.md) whose test had only five replicas.
 
 ## Cause
 
-A replica that a snapshot has created has no marker, so it runs a comparison before it acknowledges anything. That needs the answers of both of two voters, or of three of four, whichever of them leads.
-`status` shows no reason, because it lists only the waits of shards without a leader.
+A replica that a snapshot had created needed evidence of a current disk before it acknowledged anything. A learner does not count itself, so even with a marker that takes both of two voters, or three of four.
+`status` showed no reason, because it listed only the waits of shards without a leader.
 
-## Why it is not fixed
+## Fix
 
-No fix was attempted. A learner has never voted, so the answer of a confirmed leader may be enough for it. But an old disk may hold a learner that has been promoted and has voted since, and nobody has shown
-that the weaker rule is safe then. A mistake there would lose writes, whereas this bug delays a repair.
+A new learner needs no evidence if this process has drawn the store ID, and has opened the store only once. A replica ID belongs to one store, and that store refuses every ID that it has held.
+So the replica has never run, and there is no vote or acknowledgement that it could have lost. No older copy of the directory can have a marker either, so the missing witnesses protect nothing.
+A copy that starts elsewhere while this process still runs is no rollback, and concerns the process's other replicas equally.
 
-## Test
+`status` now lists the wait of any other learner. A first version made it the node's problem, which would have shown a working node as not serving.
 
-`test/repro/cut_link_blocks_rebuild.py` is an expected failure.
+## What remains
+
+A learner on a node that has restarted since it joined still waits. The answer of a leader that a majority confirms, and whose log has no promotion, would prove that the learner has never voted.
+That was worked through on paper and rejected, because only the leader would then be a witness of the learner's boot. If the node later returned to an earlier machine and directory, the other
+voters would confirm its old marker, and a bare majority could lose writes. The wait only delays a move. `test/repro/cut_link_blocks_restarted_learner.py` is an expected failure.
+
+## Tests
+
+`TestRepair_OfThreeReplicasProceedsWhileOneLinkIsCut` fails without the fix. `TestLearner_OnARestartedNodeNeedsEvidenceAndStatusSaysSo` fails with the mutation `learner_of_old_store_without_evidence`.
+`TestLearner_InTheStoreOfAPreparedJoinNeedsEvidence` covers a store ID that was read from the disk, with the mutation `learner_of_prepared_store_without_evidence`.

@@ -94,6 +94,9 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	if printShardProblems(output, status.WaitingReplicas); len(status.WaitingReplicas) > 0 {
 		fmt.Fprintln(output, `Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`)
 	}
+	if printShardProblems(output, status.WaitingLearners); len(status.WaitingLearners) > 0 {
+		fmt.Fprintln(output, "These new replicas cannot become voters. Start the nodes that have not answered, or restore the links to them.")
+	}
 	if printShardProblems(output, status.ReplacedVoters); len(status.ReplacedVoters) > 0 {
 		fmt.Fprintf(output, "These shards have no majority: %s.\n", replacedVoterAdvice)
 	}

@@ -40,6 +40,8 @@ type Status struct {
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
 	// WaitingReplicas are in leaderless shards, and lack evidence that their disk is current.
 	WaitingReplicas []ShardProblem `json:"waiting_replicas"`
+	// WaitingLearners cannot become voters, because they lack evidence that their disk is current.
+	WaitingLearners []ShardProblem `json:"waiting_learners"`
 	// ReplacedVoters leave their shards without a majority, because their nodes run with other data directories.
 	ReplacedVoters []ShardProblem `json:"replaced_voters"`
 	// DivergedReplicas have stopped, because their shard has committed two histories.
@@ -195,6 +197,7 @@ func (s *Survey) GetStatus() *Status {
 		Nodes:                 make([]NodeStatus, len(s.Topology.Nodes)),
 		LeaderlessShards:      []uint32{},
 		WaitingReplicas:       s.ListWaitingReplicas(nil),
+		WaitingLearners:       s.listWaitingLearners(),
 		ReplacedVoters:        s.ListReplacedVoters(nil),
 		DivergedReplicas:      s.listProblems((*nodev1.ReplicaStatus).GetDivergence),
 		DamagedReplicas:       s.listProblems((*nodev1.ReplicaStatus).GetDamage),
@@ -243,6 +246,13 @@ func (s *Survey) GetStatus() *Status {
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
+}
+
+func (s *Survey) listWaitingLearners() []ShardProblem {
+	return slices.DeleteFunc(s.listProblems((*nodev1.ReplicaStatus).GetWaitReason), func(waiting ShardProblem) bool {
+		report := &s.Shards[waiting.ShardID]
+		return !report.HasConfirmedLeader() || !planner.FindMember(report.Membership, waiting.NodeID).GetLearner()
+	})
 }
 
 // CannotServe reports whether a running node with replicas has a problem.

@@ -48,6 +48,14 @@ type activation struct {
 // AssumeCurrent gives the replica the host's evidence that its disk is current.
 func (g *Group) AssumeCurrent() { g.activation.isCurrent, g.activation.comparison = true, nil }
 
+// AcceptNewLearner exempts a learner from the comparison. The host must know that this
+// replica ID has run in no other process, so that it has lost no acknowledgement and no vote.
+func (g *Group) AcceptNewLearner() {
+	if !g.isVoter() {
+		g.acceptDisk()
+	}
+}
+
 // InheritEvidence continues the activation of the same replica from before a snapshot.
 func (g *Group) InheritEvidence(previous *Group) {
 	if !g.activation.isCurrent {

@@ -56,6 +56,8 @@ type Node struct {
 	isAddressConfirmed, isAddressOwn, isAddressTaken atomic.Bool
 	// detachedTopology routes to this process, if it is a cluster's only node and has not reached itself.
 	detachedTopology atomic.Pointer[nodev1.Topology]
+	// createdStoreID is set by a Join whose store ID this process has drawn, until that store is opened.
+	createdStoreID atomic.Uint64
 	// directoryLock serializes the changes of the identity, the topology and the phase.
 	directoryLock *semaphore.Weighted
 	// reload tells Run that Join or EraseStore has changed the directory.

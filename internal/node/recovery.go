@@ -147,6 +147,7 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	// A disk that supplied the store ID may be a copy from before an earlier Join, so it is no evidence.
 	if !n.phase.Load().isStoreIDFromDisk {
 		n.config.Marker.StartNewLog(log)
+		n.createdStoreID.Store(identity.StoreId)
 	}
 	n.isAddressConfirmed.Store(true)
 	if err := log.Close(); err != nil {

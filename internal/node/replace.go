@@ -84,6 +84,9 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 		} else if isSameReplica {
 			hosted.InheritEvidence(&previous.Group)
 		}
+		if w.store.isNew {
+			hosted.AcceptNewLearner()
+		}
 		err = hosted.Start()
 	}
 	if err != nil {

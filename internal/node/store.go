@@ -40,6 +40,8 @@ type store struct {
 	shardCount uint32
 	// isFenced is set if the store is open only so that a recovery can read it.
 	isFenced bool
+	// isNew is set if no store with this ID was open before, so that the disk cannot be an old copy.
+	isNew bool
 
 	log             *logstore.Store
 	engine          *engine.Engine
@@ -112,6 +114,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)
+	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
 	s.monitor = newMonitor(s)
 	s.voterSearch.wakeup = make(chan struct{}, 1)
 	s.space.initialize()
