@@ -104,6 +104,15 @@ func (r *Readings) GetMaxExpiry(ownID uint32, voters []Voter) int64 {
 	return lower[min(max(clockCount-(len(voters)/2+1), 0), len(lower)-1)] - r.Offset
 }
 
+// GetVoterOffset returns a lower bound of one voter's clock, relative to cluster time.
+func (r *Readings) GetVoterOffset(ownID uint32, voter Voter) (offset int64, isKnown bool) {
+	lower, _, _ := r.listOffsets(ownID, []Voter{voter})
+	if len(lower) == 0 {
+		return 0, false
+	}
+	return lower[0] - r.Offset, true
+}
+
 // DelayExpiry lowers Expiry by delayMs, as far as it still agrees with cluster time.
 func (b *Bounds) DelayExpiry(delayMs int64) { b.Expiry = max(b.Expiry-delayMs, -MaxDeviationMs) }
 

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -70,16 +72,50 @@ func (s stateMachine) PrepareMembership(next *nodev1.Membership) error {
 		return nil
 	}
 	bounds := readings.GetBounds(s.GetNodeID(), voters)
-	advanceMs := readings.GetMaxExpiry(s.GetNodeID(), nextVoters) - bounds.Expiry
+	// A voter without a reading counts as the earliest in bounds, and as the latest in nextBase.
+	// The earlier delays must not gain that difference at each change, so they count from their own base.
+	base, nextBase := max(bounds.Expiry, s.getDelayBase(readings)), readings.GetMaxExpiry(s.GetNodeID(), nextVoters)
+	advanceMs := nextBase - bounds.Expiry
 	if !canAdvance {
-		advanceMs = min(advanceMs, 0)
+		advanceMs, nextBase = 0, min(nextBase, base)
 	}
 	next.ExpiryDelays = nil
 	for _, delay := range s.GetMembership().ExpiryDelays {
 		if s.isActiveDelay(delay, bounds) {
-			next.ExpiryDelays = appendExpiryDelay(next.ExpiryDelays, int64(delay.DelayMs)+advanceMs, delay.EndTimeMs)
+			next.ExpiryDelays = appendExpiryDelay(next.ExpiryDelays, int64(delay.DelayMs)+nextBase-base, delay.EndTimeMs)
 		}
 	}
-	next.ExpiryDelays = appendExpiryDelay(next.ExpiryDelays, advanceMs, lastExpiry)
+	if next.ExpiryDelays = appendExpiryDelay(next.ExpiryDelays, advanceMs, lastExpiry); len(next.ExpiryDelays) > 0 {
+		next.ExpiryDelays[0].VoterClocks = s.listVoterClocks(readings, next, nextBase)
+	}
 	return nil
+}
+
+// listVoterClocks returns the leads over base of the voters that have a reading. base is relative to cluster time.
+func (s *Shard) listVoterClocks(readings *clock.Readings, membership *nodev1.Membership, base int64) (clocks []*nodev1.VoterClock) {
+	for _, member := range membership.Members {
+		if offset, isKnown := readings.GetVoterOffset(s.GetNodeID(), clock.Voter{NodeID: member.NodeId, StoreID: member.StoreId}); isKnown && !member.Learner {
+			clocks = append(clocks, &nodev1.VoterClock{ReplicaId: member.ReplicaId, LeadMs: offset - base})
+		}
+	}
+	return clocks
+}
+
+// getDelayBase returns the time from which the membership's delays count, relative to cluster time, or math.MinInt64 if it is unknown.
+// That time has advanced with the slowest clock since they were set.
+func (s *Shard) getDelayBase(readings *clock.Readings) int64 {
+	var bases []int64
+	if delays := s.GetMembership().ExpiryDelays; len(delays) > 0 {
+		for _, current := range s.listVoterClocks(readings, s.GetMembership(), 0) {
+			for _, stored := range delays[0].VoterClocks {
+				if stored.ReplicaId == current.ReplicaId {
+					bases = append(bases, current.LeadMs-stored.LeadMs)
+				}
+			}
+		}
+	}
+	if len(bases) == 0 {
+		return math.MinInt64
+	}
+	return slices.Min(bases)
 }

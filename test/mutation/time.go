@@ -7,6 +7,21 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "voters_change_without_cluster_time",
+		replacements: []replacement{{"internal/shard/expiry_delay.go", "if canAdvance {", "if false {"}},
+		tests:        []testName{{"internal/shard", "TestPrepareMembership_WithoutClusterTimeAllowsOnlyChangesThatAdvanceNoTime"}},
+	},
+	{
+		name:         "expiry_delay_follows_fastest_clock",
+		replacements: []replacement{{"internal/shard/expiry_delay.go", "slices.Min(bases)", "slices.Max(bases)"}},
+		tests:        []testName{{"internal/shard", "TestExpiryDelay_IsNotLoweredByTheStepOfAMinority"}},
+	},
+	{
+		name:         "expiry_delay_accumulates",
+		replacements: []replacement{{"internal/shard/expiry_delay.go", "max(bounds.Expiry, s.getDelayBase(readings))", "bounds.Expiry"}},
+		tests:        []testName{{"internal/shard", "TestExpiryDelay_CoversEveryTTLAndStaysWithinTheDifferenceOfTheClocks"}},
+	},
+	{
 		name:         "later_clock_ends_retention",
 		replacements: []replacement{{"internal/kv/idempotency.go", "callStart-datingErrorMs", "callStart-0*datingErrorMs"}},
 		tests:        []testName{{"internal/kv", "TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention"}},

@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -184,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Empty struct {
@@ -1011,7 +1011,9 @@ type ExpiryDelay struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DelayMs uint32                 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// The deadline time by which the TTLs that began before that change have ended.
-	EndTimeMs     uint64 `protobuf:"varint,2,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	EndTimeMs uint64 `protobuf:"varint,2,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// Only in a membership's first delay. A release that lacks the field drops it whenever it changes the delays.
+	VoterClocks   []*VoterClock `protobuf:"bytes,3,rep,name=voter_clocks,json=voterClocks,proto3" json:"voter_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1062,66 @@ func (x *ExpiryDelay) GetEndTimeMs() uint64 {
 	return 0
 }
 
+func (x *ExpiryDelay) GetVoterClocks() []*VoterClock {
+	if x != nil {
+		return x.VoterClocks
+	}
+	return nil
+}
+
+// VoterClock is how far a voter's clock was ahead of the time from which the delays count, when they were set.
+type VoterClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	LeadMs        int64                  `protobuf:"zigzag64,2,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterClock) Reset() {
+	*x = VoterClock{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterClock) ProtoMessage() {}
+
+func (x *VoterClock) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterClock.ProtoReflect.Descriptor instead.
+func (*VoterClock) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VoterClock) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *VoterClock) GetLeadMs() int64 {
+	if x != nil {
+		return x.LeadMs
+	}
+	return 0
+}
+
 // Absence is the evidence with which a replica that has missed changes may count the later voters.
 type Absence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1073,7 +1135,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1147,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1160,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Absence) GetReplicaId() uint64 {
@@ -1134,7 +1196,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1208,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1221,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sighting) GetReplicaId() uint64 {
@@ -1200,7 +1262,7 @@ type RecoveryOrigin struct {
 
 func (x *RecoveryOrigin) Reset() {
 	*x = RecoveryOrigin{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1274,7 @@ func (x *RecoveryOrigin) String() string {
 func (*RecoveryOrigin) ProtoMessage() {}
 
 func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1287,7 @@ func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrigin.ProtoReflect.Descriptor instead.
 func (*RecoveryOrigin) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
@@ -1309,7 +1371,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1383,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1396,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1483,7 +1545,7 @@ type GraceBound struct {
 
 func (x *GraceBound) Reset() {
 	*x = GraceBound{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1557,7 @@ func (x *GraceBound) String() string {
 func (*GraceBound) ProtoMessage() {}
 
 func (x *GraceBound) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1570,7 @@ func (x *GraceBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceBound.ProtoReflect.Descriptor instead.
 func (*GraceBound) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GraceBound) GetGraceMs() uint64 {
@@ -1536,7 +1598,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1610,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1623,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1590,7 +1652,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1664,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1677,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -1645,7 +1707,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1719,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1732,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -1700,7 +1762,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1774,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1787,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1770,7 +1832,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1844,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1857,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -1874,7 +1936,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1948,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1961,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -2154,7 +2216,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2228,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2241,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -2392,7 +2454,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2466,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2479,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -2492,7 +2554,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2566,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2579,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -2563,7 +2625,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2637,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2650,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -2636,7 +2698,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2710,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2723,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -2691,7 +2753,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2765,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2778,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -2751,7 +2813,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2825,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2838,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -2803,7 +2865,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2877,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2890,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -2855,7 +2917,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2929,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2942,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -2910,7 +2972,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2984,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +2997,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -2963,7 +3025,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3037,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3050,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -3022,7 +3084,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3096,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3109,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -3078,7 +3140,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3152,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3165,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -3147,7 +3209,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3221,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3234,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -3241,7 +3303,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3315,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3328,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3290,7 +3352,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3364,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3377,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3368,7 +3430,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3442,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3455,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -3434,7 +3496,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3508,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3521,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -3510,7 +3572,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3584,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3597,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3575,7 +3637,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3649,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3662,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3648,7 +3710,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3722,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3735,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3701,7 +3763,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3775,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3788,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -3764,7 +3826,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3838,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3851,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -3826,7 +3888,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3900,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3913,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -3967,10 +4029,16 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0epolled_version\x18> \x01(\x04R\rpolledVersion\x123\n" +
 	"\babsences\x18? \x03(\v2\x17.onelog.node.v1.AbsenceR\babsences\x126\n" +
 	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\x12@\n" +
-	"\rexpiry_delays\x18@ \x03(\v2\x1b.onelog.node.v1.ExpiryDelayR\fexpiryDelays\"H\n" +
+	"\rexpiry_delays\x18@ \x03(\v2\x1b.onelog.node.v1.ExpiryDelayR\fexpiryDelays\"\x87\x01\n" +
 	"\vExpiryDelay\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x1e\n" +
-	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\x85\x01\n" +
+	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\x12=\n" +
+	"\fvoter_clocks\x18\x03 \x03(\v2\x1a.onelog.node.v1.VoterClockR\vvoterClocks\"D\n" +
+	"\n" +
+	"VoterClock\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
+	"\alead_ms\x18\x02 \x01(\x12R\x06leadMs\"\x85\x01\n" +
 	"\aAbsence\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12#\n" +
@@ -4290,7 +4358,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4306,136 +4374,138 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*Member)(nil),                      // 11: onelog.node.v1.Member
 	(*Membership)(nil),                  // 12: onelog.node.v1.Membership
 	(*ExpiryDelay)(nil),                 // 13: onelog.node.v1.ExpiryDelay
-	(*Absence)(nil),                     // 14: onelog.node.v1.Absence
-	(*Sighting)(nil),                    // 15: onelog.node.v1.Sighting
-	(*RecoveryOrigin)(nil),              // 16: onelog.node.v1.RecoveryOrigin
-	(*AppliedState)(nil),                // 17: onelog.node.v1.AppliedState
-	(*GraceBound)(nil),                  // 18: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 19: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 20: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 21: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 22: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 23: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 24: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 25: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 26: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 27: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 28: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 29: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 30: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 31: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 32: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 33: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 34: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 35: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 36: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 37: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 38: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 39: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 40: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 41: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 42: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 43: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 44: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 45: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 46: onelog.node.v1.Checksum
-	nil,                                 // 47: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 48: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 49: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	(*RepairPage_Entry)(nil),            // 50: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 51: onelog.node.v1.RepairPage.Gap
+	(*VoterClock)(nil),                  // 14: onelog.node.v1.VoterClock
+	(*Absence)(nil),                     // 15: onelog.node.v1.Absence
+	(*Sighting)(nil),                    // 16: onelog.node.v1.Sighting
+	(*RecoveryOrigin)(nil),              // 17: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 18: onelog.node.v1.AppliedState
+	(*GraceBound)(nil),                  // 19: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 20: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 21: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 22: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 23: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 24: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 25: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 26: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 27: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 28: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 29: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 30: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 31: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 32: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 33: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 34: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 35: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 36: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 37: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 38: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 39: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 40: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 41: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 42: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 43: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 44: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 45: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 46: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 47: onelog.node.v1.Checksum
+	nil,                                 // 48: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 49: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 50: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage_Entry)(nil),            // 51: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 52: onelog.node.v1.RepairPage.Gap
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	47, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	48, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	5,  // 2: onelog.node.v1.NodeDescriptor.previous_store:type_name -> onelog.node.v1.PreviousStore
 	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	10, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	9,  // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	11, // 7: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	14, // 8: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	16, // 9: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	15, // 8: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	17, // 9: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
 	13, // 10: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	15, // 11: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	12, // 12: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	21, // 13: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	20, // 14: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	20, // 15: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	18, // 16: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	19, // 17: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	12, // 18: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 19: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 20: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	24, // 21: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	48, // 22: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	26, // 23: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	4,  // 24: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
-	6,  // 25: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	8,  // 26: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 27: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	12, // 28: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	49, // 29: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	34, // 30: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 31: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	34, // 32: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	11, // 33: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	34, // 34: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	41, // 35: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	17, // 36: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	50, // 37: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	51, // 38: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	38, // 39: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	17, // 40: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 41: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	35, // 42: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	23, // 43: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	27, // 44: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	27, // 45: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 46: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 47: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	28, // 48: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	29, // 49: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	30, // 50: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	31, // 51: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	32, // 52: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	33, // 53: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	36, // 54: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	36, // 55: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	44, // 56: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	40, // 57: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	40, // 58: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	40, // 59: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	37, // 60: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	37, // 61: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	45, // 62: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 63: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	25, // 64: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 65: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 66: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 67: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 68: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	12, // 69: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 70: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 71: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 72: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 73: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 74: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 75: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	39, // 77: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	44, // 78: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	42, // 79: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	43, // 80: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	44, // 81: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	46, // 82: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	46, // 83: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 84: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	64, // [64:85] is the sub-list for method output_type
-	43, // [43:64] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	14, // 11: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	16, // 12: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	12, // 13: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	22, // 14: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	21, // 15: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	21, // 16: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	19, // 17: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	20, // 18: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	12, // 19: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 20: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 21: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	25, // 22: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	49, // 23: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	27, // 24: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	4,  // 25: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
+	6,  // 26: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	8,  // 27: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 28: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	12, // 29: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	50, // 30: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	35, // 31: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 32: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	35, // 33: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	11, // 34: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	35, // 35: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	42, // 36: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	18, // 37: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	51, // 38: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	52, // 39: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	39, // 40: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	18, // 41: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 42: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	36, // 43: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	24, // 44: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	28, // 45: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	28, // 46: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 47: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 48: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	29, // 49: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	30, // 50: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	31, // 51: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	32, // 52: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	33, // 53: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	34, // 54: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	37, // 55: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	37, // 56: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	45, // 57: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	41, // 58: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	41, // 59: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	41, // 60: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	38, // 61: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	38, // 62: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	46, // 63: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 64: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	26, // 65: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 66: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 67: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 68: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 69: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	12, // 70: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 71: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 72: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 73: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 74: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 75: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 76: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 77: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	40, // 78: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	45, // 79: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	43, // 80: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	44, // 81: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	45, // 82: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	47, // 83: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	47, // 84: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 85: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	65, // [65:86] is the sub-list for method output_type
+	44, // [44:65] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4449,7 +4519,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
