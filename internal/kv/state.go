@@ -30,6 +30,8 @@ type State struct {
 
 	time     shardtime.Time
 	expiries expiryRange
+	// lastInheritedExpiry covers the records that an earlier release has left out of expiries. It is 0 if unknown.
+	lastInheritedExpiry uint64
 	// effectCount counts the effects that this State has applied.
 	effectCount uint64
 	// isUnmodifiedCopy is set from a recovery until the first effect.
@@ -59,7 +61,8 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		sessions:    sessions,
 		graceBounds: applied.GraceBounds,
 
-		isUnmodifiedCopy: applied.IsUnmodifiedCopy,
+		isUnmodifiedCopy:    applied.IsUnmodifiedCopy,
+		lastInheritedExpiry: applied.LastInheritedExpiryMs,
 	}, nil
 }
 
@@ -131,7 +134,8 @@ func (s *State) Export() *nodev1.AppliedState {
 		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
 
-		IsUnmodifiedCopy: s.isUnmodifiedCopy,
+		IsUnmodifiedCopy:      s.isUnmodifiedCopy,
+		LastInheritedExpiryMs: s.lastInheritedExpiry,
 	}
 }
 

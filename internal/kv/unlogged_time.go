@@ -8,6 +8,9 @@ import "github.com/dorellpay/onelog/internal/clock"
 // expiryLogIntervalMs bounds the rate of the entries that only log an expiry.
 const expiryLogIntervalMs = 1000
 
+// noInheritedExpiry is the State.lastInheritedExpiry of a shard whose expiryRange is complete.
+const noInheritedExpiry = 1
+
 // expiryRange covers the data records that expire after deadline time. It is zero if there is none.
 type expiryRange struct{ first, last uint64 }
 
@@ -30,7 +33,24 @@ func (s *State) HasUnloggedExpiry(now uint64) bool {
 }
 
 // GetLastExpiry returns a time by which every TTL has ended, proposals included.
-func (e *Evaluator) GetLastExpiry() uint64 { return max(e.lastExpiry, e.state.expiries.last) }
+func (e *Evaluator) GetLastExpiry() uint64 {
+	if lastExpiry := max(e.lastExpiry, e.state.expiries.last, e.state.lastInheritedExpiry); lastExpiry != noInheritedExpiry {
+		return lastExpiry
+	}
+	return 0
+}
+
+// CoverStoredRecords takes a retention time by which the engine's records have expired, or 0 if none expires.
+// That includes idempotency records, so it counts only for a state that an earlier release has written.
+func (s *State) CoverStoredRecords(lastExpiry uint64) {
+	switch {
+	case s.lastInheritedExpiry != 0:
+	case lastExpiry > s.time.GetRetention():
+		s.lastInheritedExpiry = s.time.ToDeadline(lastExpiry)
+	default:
+		s.lastInheritedExpiry = noInheritedExpiry
+	}
+}
 
 // timeSample is a reading of cluster time at a monotonic time.
 type timeSample struct {

@@ -35,6 +35,7 @@ func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log lo
 		return nil, err
 	}
 	hosted := &hostedReplica{Shard: created, span: keyspace.GetSpan(shardID, s.shardCount)}
+	created.GetState().CoverStoredRecords(s.engine.GetLastExpiry(hosted.span))
 	s.applyPlacement(hosted)
 	w.applyDamage(hosted)
 	hosted.flush.flushedIndex = applied.Index

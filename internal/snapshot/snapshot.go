@@ -86,7 +86,7 @@ func Write(ctx context.Context, version uint32, state *nodev1.AppliedState, view
 func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter) (*nodev1.Checksum, error) {
 	state = state.CloneVT()
 	state.RewindBound, state.TermStarts = nil, nil
-	state.FirstExpiryMs, state.LastExpiryMs = 0, 0
+	state.FirstExpiryMs, state.LastExpiryMs, state.LastInheritedExpiryMs = 0, 0, 0
 	state.IsUnmodifiedCopy, state.LastWriteTerm, state.LastWriteIndex = false, 0, 0
 	// A constant version keeps replicas equal while their topologies differ.
 	return writeChunks(ctx, 1, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })

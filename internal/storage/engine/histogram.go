@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -57,6 +58,22 @@ func (h *expiryHistogram) getExpiredBytesAt(shardTime uint64) uint64 {
 		}
 	}
 	return size
+}
+
+func (h *expiryHistogram) getLastExpiry() (lastExpiry uint64) {
+	for expiresAt := range h.buckets {
+		lastExpiry = max(lastExpiry, expiresAt)
+	}
+	return lastExpiry
+}
+
+// GetLastExpiry returns a retention time by which the stored records of a loaded or installed
+// shard have expired, or 0 if none will. It does not block.
+func (e *Engine) GetLastExpiry(span keyspace.Span) uint64 {
+	if shard := e.findShard(span.StateKey); shard != nil {
+		return shard.lastExpiry.Load()
+	}
+	return 0
 }
 
 // stagedHistogram collects expiry times of one clock before the shard's time is known.

@@ -34,6 +34,8 @@ type shard struct {
 	// flushedTime is nil, or a time at which only records have expired that also have
 	// at the time in the state key.
 	flushedTime atomic.Pointer[shardtime.Time]
+	// lastExpiry is the result of Engine.GetLastExpiry.
+	lastExpiry atomic.Uint64
 	// discardedBytes counts the expired values that compactions have discarded,
 	// and that histogram still includes.
 	discardedBytes atomic.Uint64
@@ -129,6 +131,7 @@ func (s *shard) unlock() { <-s.lock }
 // setExpiryState records the durable histogram and shard time of a locked shard.
 func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state *nodev1.AppliedState) {
 	shard.histogram = histogram
+	shard.lastExpiry.Store(histogram.getLastExpiry())
 	shard.flushedTime.Store(new(shardtime.FromState(state)))
 	if histogram.expiredBytes >= e.getMinRewriteGain() {
 		e.scheduler.addExpiryCandidate(shard)

@@ -1365,8 +1365,11 @@ type AppliedState struct {
 	// Releases that lack the fields drop them, so no checksum of replicas covers them.
 	LastWriteTerm  uint64 `protobuf:"varint,61,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
 	LastWriteIndex uint64 `protobuf:"varint,62,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The deadline time by which the TTLs that last_expiry_ms omits have ended, or 0 if that is unknown.
+	// Releases that lack the field drop it, so no checksum of replicas covers it.
+	LastInheritedExpiryMs uint64 `protobuf:"varint,70,opt,name=last_inherited_expiry_ms,json=lastInheritedExpiryMs,proto3" json:"last_inherited_expiry_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -1528,6 +1531,13 @@ func (x *AppliedState) GetLastWriteTerm() uint64 {
 func (x *AppliedState) GetLastWriteIndex() uint64 {
 	if x != nil {
 		return x.LastWriteIndex
+	}
+	return 0
+}
+
+func (x *AppliedState) GetLastInheritedExpiryMs() uint64 {
+	if x != nil {
+		return x.LastInheritedExpiryMs
 	}
 	return 0
 }
@@ -4055,7 +4065,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
 	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x12&\n" +
 	"\x0flast_write_term\x18\a \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18\b \x01(\x04R\x0elastWriteIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xae\x06\n" +
+	"\x10last_write_index\x18\b \x01(\x04R\x0elastWriteIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xe7\x06\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4080,7 +4090,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\x12,\n" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"Q\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\x127\n" +
+	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +

@@ -431,6 +431,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
 	r.LastWriteTerm = m.LastWriteTerm
 	r.LastWriteIndex = m.LastWriteIndex
+	r.LastInheritedExpiryMs = m.LastInheritedExpiryMs
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1916,6 +1917,9 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.LastWriteIndex != that.LastWriteIndex {
+		return false
+	}
+	if this.LastInheritedExpiryMs != that.LastInheritedExpiryMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4062,6 +4066,13 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastInheritedExpiryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastInheritedExpiryMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LastWriteIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
@@ -6882,6 +6893,9 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.LastWriteIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
+	}
+	if m.LastInheritedExpiryMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastInheritedExpiryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10805,6 +10819,25 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastInheritedExpiryMs", wireType)
+			}
+			m.LastInheritedExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastInheritedExpiryMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19215,6 +19248,25 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastWriteIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastInheritedExpiryMs", wireType)
+			}
+			m.LastInheritedExpiryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastInheritedExpiryMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
