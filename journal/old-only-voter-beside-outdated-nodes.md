@@ -55,3 +55,6 @@ Shards with two or more voters send no new message. The calls exist in every rel
 ## Tests
 
 The `TestOnlyVoter_` simulations and `TestVoterReport_NeedsEveryNodeThatMayHaveAVoter`, with the mutations in `test/mutation/only_voter.go`.
+
+`TestClockStep_ExpiresNothingWhicheverNodeKeepsRunning` expected an only voter to serve beside any one of eleven other nodes. That is the state of this bug, if the node has missed a rise of the count and the marker is from an earlier machine.
+The test keeps its faults and its assertion about the TTL, and now trusts the disk before it reads.

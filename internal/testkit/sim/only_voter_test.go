@@ -12,6 +12,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // runOnlyVoterScenario passes the only voter of testedShard and the four other nodes to scenario. The key has the value 1.
@@ -24,6 +25,19 @@ func runOnlyVoterScenario(t *testing.T, scenario func(s *simulation, key []byte,
 		key, voter := s.getKey(testedShard, "key"), s.waitUntilBalanced().leaders[testedShard]
 		s.applyRequest(newIncrement(key))
 		scenario(s, key, voter, s.getOtherNodes(voter))
+	})
+}
+
+// trustOnlyVoter ends the wait of testedShard's only voter for the other nodes, as soon as the node reports it.
+func (n *simNode) trustOnlyVoter() {
+	s := n.simulation
+	s.waitUntil(rejoinLimit, "the wait of the only voter", func() error {
+		status := n.requireStatus()
+		if replica := findReplica(status, testedShard); replica.GetWaitReason() == "" {
+			return fmt.Errorf("%s has %v", n.host, replica)
+		}
+		_, err := n.getService().TrustDisk(s.ctx, &nodev1.TrustDiskRequest{StoreId: status.Node.StoreId, ShardIds: []uint32{testedShard}})
+		return err
 	})
 }
 
