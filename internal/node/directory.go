@@ -185,18 +185,3 @@ func (d directory) checkDamage() error {
 	}
 	return fmt.Errorf("found before this start: %s: %w", reason, disk.ErrCorrupt)
 }
-
-// errEmptySubdirectory is damage that a later start may not find, because a volume was not mounted yet.
-var errEmptySubdirectory = fmt.Errorf("the directory is missing or empty: %w", disk.ErrCorrupt)
-
-// checkSubdirectories precedes any change of a store, so that half of one stays intact.
-func (d directory) checkSubdirectories() error {
-	for _, name := range []string{LogName, TablesName} {
-		if names, err := d.listSubdirectory(name); err != nil {
-			return err
-		} else if len(names) == 0 {
-			return fmt.Errorf("%s: %w", d.joinPath(name), errEmptySubdirectory)
-		}
-	}
-	return nil
-}

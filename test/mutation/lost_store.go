@@ -17,5 +17,10 @@ func init() {
 			replacements: []replacement{{"internal/cluster/planner/report.go", "< slices.Min(flushedIndexes)", "== 0"}},
 			tests:        []testName{{"internal/backup", "TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard"}},
 		},
+		{
+			name:         "subdirectory_of_other_store_opened",
+			replacements: []replacement{{"internal/node/store_label.go", "isOtherLabel); index >= 0", "isOtherLabel); index < -1"}},
+			tests:        []testName{nameSimulationTest("TestStore_ServesAgainAfterAStartWithTheSubdirectoryOfAnotherStore/tables")},
+		},
 	}...)
 }
