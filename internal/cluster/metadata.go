@@ -75,7 +75,7 @@ func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, 
 		return cached, nil
 	}
 	plan := &adminv1.Plan{}
-	if err := plan.UnmarshalVT(record.Value); err != nil {
+	if err := decodePlan(record.Value, plan); err != nil {
 		return storedPlan{}, fmt.Errorf("decode plan: %w", err)
 	}
 	if plan.FormatVersion > planner.LostStorePlanFormatVersion {
@@ -98,7 +98,7 @@ func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
 
 func (m metadata) storePlan(ctx context.Context, plan *adminv1.Plan, expectedVersion uint64) (storedPlan, error) {
 	planner.RaisePlanFormat(plan)
-	value, err := plan.MarshalVT()
+	value, err := encodePlan(plan)
 	if err != nil {
 		return storedPlan{}, err
 	}

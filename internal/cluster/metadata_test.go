@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -54,4 +56,21 @@ func TestLoadPlan_SeedsAFenceWithAFormatThatEarlierReleasesRefuse(t *testing.T) 
 		require.NoError(t, err)
 		require.Equal(t, expectedVersion, stored.plan.FormatVersion)
 	}
+}
+
+func TestStorePlan_HoldsTheRevocationsOfTheMostShardsAfterARecovery(t *testing.T) {
+	node := &recordNode{topology: &nodev1.Topology{}}
+	for index := range uint64(placement.MaxShardCount + 1) {
+		first := 1<<60 + index%7
+		node.topology.Shards = append(node.topology.Shards, &nodev1.Placement{NodeIds: []uint32{1, 2, 3, 4, 5}})
+		node.topology.ValidReplicas = append(node.topology.ValidReplicas, &nodev1.ValidReplicas{
+			ReplicaIds: []uint64{first, first + 1, first + 2, first + 3, first + 4}, NextReplicaId: first + 5, MembershipVersion: first + 6,
+		})
+	}
+	require.Greater(t, node.topology.SizeVT(), request.MaxValueSize)
+	_, err := metadata{node}.loadPlan(t.Context(), storedPlan{})
+	require.NoError(t, err)
+	loaded, err := metadata{node}.loadPlan(t.Context(), storedPlan{})
+	require.NoError(t, err)
+	require.True(t, node.topology.EqualVT(loaded.plan.Topology))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/retry"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -47,7 +48,11 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 		if err := survey.Failures[nodeID]; err != nil {
 			return fmt.Errorf("node %d: %w", nodeID, err)
 		}
-		if survey.checkReplacement(planner.FindNode(survey.Topology, nodeID)) == nil {
+		accepted := planner.FindNode(survey.Topology, nodeID)
+		if err := planner.CheckFencedWrites(survey.Topology, accepted, survey.Statuses[nodeID], survey.getShardReport); err != nil {
+			return retry.MarkPermanent(fmt.Errorf("node %d: %w", nodeID, err))
+		}
+		if survey.checkReplacement(accepted) == nil {
 			return nil
 		}
 		ctx, cancel := withChangeTimeout(ctx)

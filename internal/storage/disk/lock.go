@@ -28,6 +28,9 @@ func AcquireTemporaryLock(path string) (TemporaryLock, error) {
 	if errors.Is(err, syscall.EWOULDBLOCK) || err == nil && !isFileAt(file, path) {
 		err = ErrLocked
 	}
+	if info, statErr := file.Stat(); err == nil && statErr == nil && info.Size() > 0 {
+		err = errors.New("the file has content, so it is no lock of this program; move it, or choose another path")
+	}
 	if err != nil {
 		return TemporaryLock{}, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
 	}

@@ -25,3 +25,12 @@ func TestRecover_NamesTrustDisksIfTheMetadataGroupWaits(t *testing.T) {
 		s.startNodes()
 	})
 }
+
+func TestAcceptReplacement_FailsForAKeptStore(t *testing.T) {
+	runRecoveryWithoutLastWrite(t, func(s *simulation, lost []*simNode, key []byte) {
+		s.startNodes()
+		s.requireStoresAreKept(lost...)
+		require.ErrorContains(s.t, s.requireAdminClient(s.adminDialer.Dial).AcceptReplacement(s.newAdminContext(), lost[0].id), "the store is kept")
+		requireLostSideAfterRecovery(s, key)
+	})
+}
