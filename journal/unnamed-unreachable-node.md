@@ -18,6 +18,17 @@ Those cases need one release and one recovery, and this bug needs two of each, s
 |---|---|
 | Fence every unreachable node without asking | Rejected: a fence cannot be revoked, and the node may only be restarting, or hold the records that a damaged replica needs |
 | Ask only about nodes of an earlier release | Rejected: an unreachable node's release is unknown |
-| List the recovered memberships in the topology, and fence every other | Not built: earlier releases record none, and the node would serve until the controller had polled it |
+| List the recovered memberships in the topology, and fence every other | Rejected at first, because earlier releases record none. But only the later recovery has to |
 
-**What remains.** The bug is open, and `test/repro/unnamed_node_of_earlier_release.py` shows it.
+**Fix.** `recover` records the stores that it has neither seen nor declared lost, and the membership version of each shard that it leaves alone. If such a store reports a version that is higher by a recovery's gap,
+the controller ignores its replicas and fences it. Otherwise it deletes the store from the list. A further `recover` refuses to run beside such a store. In three runs of the reported case, no key was absent.
+
+**Safety.** A recorded shard had a running majority, and in that history only `recover` makes such a gap, which replaces the record. So a node that was merely down is never fenced.
+The fence is the one that a node of this release already applies to itself, and the store is kept. An earlier release's `recover` carries the record over without knowing it, so a record
+counts only until the topology version makes the next gap. 651ab25 makes none if the metadata group survives, but that group's controller has then checked each running store within a poll.
+
+**Limit.** The node serves until the controller has polled it. Before the partition ends, no node [can know of the recovery](lost-nodes.md), and afterwards the earlier release's code does not stop by itself.
+
+**Cost.** The topology grows by up to nine bytes per shard until those nodes have returned or are removed.
+
+**Tests.** `TestPlanner_FencesAnUnsurveyedStoreOnlyIfItHasAnotherHistory`, `TestRecover_ListsAnUnnamedStoreUntilItReturns`, `TestPlanFromSurvey_RefusesARunningNodeOfAnotherRecovery` and the mutation `unsurveyed_store_replaces_majority`.

@@ -31,7 +31,7 @@ func (s *recoverySurvey) adoptEmptyNodes(lostNodeIDs []uint32) {
 			continue
 		}
 		if descriptor.StoreId != status.Node.StoreId {
-			cluster.AddLostStores(topology, []uint64{descriptor.StoreId})
+			planner.AddLostStores(topology, []uint64{descriptor.StoreId})
 		}
 		descriptor.StoreId, descriptor.Zone = status.Node.StoreId, status.Node.Zone
 		descriptor.PeerAddress, descriptor.HttpAddress = status.Node.PeerAddress, status.Node.HttpAddress

@@ -42,6 +42,29 @@ func (r *Recovery) listDiscardedStores() (storeIDs []uint64) {
 	return storeIDs
 }
 
+// listUnsurveyedStores returns nil if every node serves or has one of lostStoreIDs.
+func (r *Recovery) listUnsurveyedStores(lostStoreIDs []uint64, topologyVersion uint64) *nodev1.UnsurveyedStores {
+	unsurveyed := &nodev1.UnsurveyedStores{MembershipVersions: make([]uint64, len(r.survey.Shards)), TopologyVersion: topologyVersion}
+	for _, descriptor := range r.survey.Topology.Nodes {
+		if !planner.IsServing(descriptor, r.survey.Statuses[descriptor.Id]) && !slices.Contains(lostStoreIDs, descriptor.StoreId) {
+			unsurveyed.StoreIds = append(unsurveyed.StoreIds, descriptor.StoreId)
+		}
+	}
+	if len(unsurveyed.StoreIds) == 0 {
+		return nil
+	}
+	for index, report := range r.survey.Shards {
+		unsurveyed.MembershipVersions[index] = report.Membership.GetVersion()
+	}
+	for _, shard := range r.Shards {
+		unsurveyed.MembershipVersions[shard.ShardID] = 0
+	}
+	for _, shard := range r.BlockedShards {
+		unsurveyed.MembershipVersions[shard.ShardID] = 0
+	}
+	return unsurveyed
+}
+
 // detectSupersededPlan reports whether the metadata group has regained its majority beside the
 // fence of an interrupted recovery. Its controller does nothing until the group is replaced.
 func detectSupersededPlan(ctx context.Context, client *cluster.Client, survey *cluster.Survey) (bool, error) {
@@ -71,8 +94,8 @@ func (r *Recovery) listNewPlacements() map[uint32]*nodev1.Placement {
 func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) error {
 	topology := r.survey.Topology.CloneVT()
 	discardedIDs := r.listDiscardedStores()
-	cluster.AddLostStores(topology, r.lostStoreIDs)
-	cluster.AddDiscardedStores(topology, discardedIDs)
+	planner.AddLostStores(topology, r.lostStoreIDs)
+	planner.AddDiscardedStores(topology, discardedIDs)
 	newRequest := func(descriptor *nodev1.NodeDescriptor) *nodev1.SetRecoveryTopologyRequest {
 		return &nodev1.SetRecoveryTopologyRequest{Condition: r.newCondition(descriptor.Id, r.Shards...), Topology: topology}
 	}
@@ -85,16 +108,17 @@ func (r *Recovery) fenceLostStores(ctx context.Context, client *cluster.Client) 
 	// The lost nodes may hold an earlier recovery of which no survivor knows. The time makes this one supersede it.
 	// The version rises also without a lost store, because an import detects a recovery by it.
 	version := raiseVersion(topology.Version, time.Now(), r.survey.getVersionSlot())
+	unsurveyed := r.listUnsurveyedStores(topology.LostStoreIds, version)
 	if placements := r.listNewPlacements(); r.Shards[0].ShardID == keyspace.MetadataShard {
 		// The new metadata group takes its plan from the topology of whichever node leads it.
-		topology.Version = version
+		topology.Version, topology.Unsurveyed = version, unsurveyed
 		if err := cluster.SetPlacements(topology, placements); err != nil {
 			return err
 		}
 	} else {
 		plan, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{
-				StoreIds: r.lostStoreIDs, DiscardedStoreIds: discardedIDs, RecoveryId: r.recoveryID, Placements: placements, MinTopologyVersion: version,
+				StoreIds: r.lostStoreIDs, DiscardedStoreIds: discardedIDs, RecoveryId: r.recoveryID, Placements: placements, MinTopologyVersion: version, Unsurveyed: unsurveyed,
 			})
 		})
 		if err != nil {

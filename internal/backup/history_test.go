@@ -106,3 +106,13 @@ func TestPlanFromSurvey_AcceptsARemovedNodeAsLost(t *testing.T) {
 		require.Equal(t, isAccepted, err == nil, "node %d: %v", nodeID, err)
 	}
 }
+
+func TestPlanFromSurvey_RefusesARunningNodeOfAnotherRecovery(t *testing.T) {
+	descriptor := &nodev1.NodeDescriptor{Id: 1, StoreId: 1}
+	topology := &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{descriptor}, Shards: []*nodev1.Placement{{NodeIds: []uint32{1}}, {NodeIds: []uint32{1}}}}
+	topology.Unsurveyed = &nodev1.UnsurveyedStores{StoreIds: []uint64{1}, MembershipVersions: []uint64{0, 1}}
+	statuses := map[uint32]*nodev1.NodeStatus{1: {State: nodev1.NodeStatus_STATE_ACTIVE, Node: descriptor, Replicas: []*nodev1.ReplicaStatus{newHistoryReplica(1, 1, 3, 12, 1)}}}
+	survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)})
+	_, err := planFromSurvey(t.Context(), survey, RecoveryOptions{}, false, nil)
+	require.ErrorContains(t, err, "node 1 has replicas of another recovery")
+}

@@ -178,6 +178,11 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			return nil, fmt.Errorf("node %d is named as lost, but %w: wait for it, or stop it", nodeID, errNodeStarting)
 		}
 	}
+	for _, descriptor := range survey.Topology.Nodes {
+		if status := survey.Statuses[descriptor.Id]; planner.IsServing(descriptor, status) && planner.HasOtherHistory(survey.Topology, status) {
+			return nil, fmt.Errorf("node %d has replicas of another recovery; nothing was changed: stop it, keep its data directory, and name it as lost", descriptor.Id)
+		}
+	}
 	backup, err := loadBackupSource(survey.Topology, options, verifiedFiles)
 	if err != nil {
 		return nil, err

@@ -19,8 +19,9 @@ func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceSt
 	}
 	err := s.metadata.node.FenceStores(ctx, request.RecoveryId, request.StoreIds, func(ctx context.Context) (*nodev1.Topology, error) {
 		plan, err := s.editPlan(ctx, max(len(request.StoreIds), 1), inspectNothing, func(plan *adminv1.Plan) error {
-			AddLostStores(plan.Topology, request.StoreIds)
-			AddDiscardedStores(plan.Topology, request.DiscardedStoreIds)
+			planner.AddLostStores(plan.Topology, request.StoreIds)
+			planner.AddDiscardedStores(plan.Topology, request.DiscardedStoreIds)
+			plan.Topology.Unsurveyed = request.Unsurveyed
 			plan.Topology.Version = max(plan.Topology.Version, request.MinTopologyVersion)
 			if len(request.Placements) == 0 {
 				return nil
@@ -40,25 +41,6 @@ func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceSt
 		return nil, err
 	}
 	return s.GetPlan(ctx, &adminv1.GetPlanRequest{})
-}
-
-// AddLostStores adds to the topology's sets of lost stores and of their addresses.
-func AddLostStores(topology *nodev1.Topology, storeIDs []uint64) {
-	for _, descriptor := range topology.Nodes {
-		if slices.Contains(storeIDs, descriptor.StoreId) && !slices.Contains(topology.LostAddresses, descriptor.ClientAddress) {
-			topology.LostAddresses = append(topology.LostAddresses, descriptor.ClientAddress)
-		}
-	}
-	topology.LostStoreIds = mergeStoreIDs(topology.LostStoreIds, storeIDs)
-}
-
-// AddDiscardedStores lets the controller erase lost stores although they cannot be read.
-func AddDiscardedStores(topology *nodev1.Topology, storeIDs []uint64) {
-	topology.DiscardedStoreIds = mergeStoreIDs(topology.DiscardedStoreIds, storeIDs)
-}
-
-func mergeStoreIDs(a, b []uint64) []uint64 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // SetPlacements replaces placements, by shard ID. Each must keep its size, which decides the quorum of the shard's writes.

@@ -39,6 +39,8 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
 	planFormatVersion := p.proposePlanFormat()
 	hasChanged = hasChanged || planFormatVersion != p.plan.FormatVersion
+	unsurveyed, fencedIDs := p.proposeUnsurveyedStores()
+	hasChanged = hasChanged || !unsurveyed.EqualVT(p.plan.Topology.Unsurveyed)
 	var finished []uint32
 	exchanged := make(map[uint32]*nodev1.Placement)
 	if !now.Before(p.nextPublishTime) {
@@ -62,7 +64,8 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	plan := p.plan.CloneVT()
 	plan.FormatVersion = planFormatVersion
 	plan.Topology.Version++
-	plan.Topology.Nodes = descriptors
+	plan.Topology.Nodes, plan.Topology.Unsurveyed = descriptors, unsurveyed
+	AddLostStores(plan.Topology, fencedIDs)
 	plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = formatVersion, reservedVersion
 	if hasFormerStores(descriptors) {
 		plan.Topology.ValidReplicas = p.proposeValidReplicas()

@@ -52,7 +52,7 @@ type nodeState struct {
 	// isCurrent is true if the descriptor's store ID has not changed since
 	// status was requested.
 	isCurrent bool
-	// hasMissedRecovery is true if status precedes a recovery's topology, which may fence the store. Its replicas may
+	// hasMissedRecovery is true if status precedes a topology that may fence the store. Its replicas may
 	// belong to another history, so none is erased or replaced, and their memberships do not count.
 	hasMissedRecovery bool
 	// hasForeignStatus is true if the latest result came from a node of another cluster.
@@ -196,7 +196,7 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 		node.reachableSince = now
 	}
 	node.topologyVersion = node.status.GetTopologyVersion()
-	node.hasMissedRecovery = hasMissedRecovery(p.plan.Topology, node.status)
+	node.hasMissedRecovery = hasMissedRecovery(p.plan.Topology, node.status) || HasOtherHistory(p.plan.Topology, node.status)
 	if node.awaitedPoll != 0 && poll.Round >= node.awaitedPoll {
 		node.isBusy, node.awaitedPoll = false, 0
 	}

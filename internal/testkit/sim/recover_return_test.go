@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -158,7 +157,7 @@ func TestRecover_CompletesAFenceThatReturnsToARunningMetadataGroup(t *testing.T)
 		fence := o.requireAdminClient(o.adminDialer.Dial).GetTopology().CloneVT()
 		fence.Version += planner.RecoveryGap
 		for _, machine := range o.lost {
-			cluster.AddLostStores(fence, o.storeIDs[machine.id-1:machine.id])
+			planner.AddLostStores(fence, o.storeIDs[machine.id-1:machine.id])
 		}
 		o.applyOnAny(newPut(o.key, "new"), o.nodes...)
 		o.monitor.allowRecovery(o.lost...)
