@@ -20,6 +20,8 @@ type Reading struct {
 	NodeID               uint32
 	StoreID              uint64
 	MinOffset, MaxOffset int64
+	// IsProvisional is set for the first seconds of an estimate whose samples may all have been late.
+	IsProvisional bool
 }
 
 // Readings is the immutable result of one update that has decided cluster time.
@@ -111,6 +113,13 @@ func (r *Readings) GetVoterOffset(ownID uint32, voter Voter) (offset int64, isKn
 		return 0, false
 	}
 	return lower[0] - r.Offset, true
+}
+
+// HasProvisionalReading reports whether a better sample may still raise the reading of a voter that is at most offset, relative to cluster time.
+func (r *Readings) HasProvisionalReading(voters []Voter, offset int64) bool {
+	return slices.ContainsFunc(r.peers, func(peer Reading) bool {
+		return peer.IsProvisional && peer.MinOffset-r.Offset <= offset && slices.Contains(voters, Voter{NodeID: peer.NodeID, StoreID: peer.StoreID})
+	})
 }
 
 // DelayExpiry lowers Expiry by delayMs, as far as it still agrees with cluster time.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -14,6 +15,9 @@ import (
 
 // maxExpiryDelayCount bounds the size of a membership.
 const maxExpiryDelayCount = 4
+
+// maxProvisionalDelayMs is the longest delay that is set from a provisional reading. A delay can last as long as the longest TTL.
+const maxProvisionalDelayMs = 100
 
 func listVoters(membership *nodev1.Membership) (voters []clock.Voter) {
 	for _, member := range membership.GetMembers() {
@@ -78,6 +82,9 @@ func (s stateMachine) PrepareMembership(next *nodev1.Membership) error {
 	advanceMs := nextBase - bounds.Expiry
 	if !canAdvance {
 		advanceMs, nextBase = 0, min(nextBase, base)
+	}
+	if advanceMs > maxProvisionalDelayMs && readings.HasProvisionalReading(voters, bounds.Expiry) {
+		return fmt.Errorf("the change would delay expiries by %d ms, so it awaits a prompt sample of each voter's clock", advanceMs)
 	}
 	next.ExpiryDelays = nil
 	for _, delay := range s.GetMembership().ExpiryDelays {

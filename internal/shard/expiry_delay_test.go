@@ -29,7 +29,8 @@ type delayFixture struct {
 	*testing.T
 	membership *nodev1.Membership
 	// offsets has the clock of node index+1.
-	offsets []int64
+	offsets       []int64
+	provisionalID uint32
 }
 
 func newDelayFixture(t *testing.T, offsets ...int64) *delayFixture {
@@ -51,7 +52,7 @@ func (f *delayFixture) newLeader(stoppedID uint32) (stateMachine, *testHost) {
 	samples, cluster := clock.Samples{Wall: f.offsets[0]}, clock.NewCluster()
 	for index, offset := range f.offsets[1:] {
 		if nodeID := uint32(index + 2); nodeID != stoppedID {
-			samples.Readings = append(samples.Readings, clock.Reading{NodeID: nodeID, MinOffset: offset, MaxOffset: offset})
+			samples.Readings = append(samples.Readings, clock.Reading{NodeID: nodeID, MinOffset: offset, MaxOffset: offset, IsProvisional: nodeID == f.provisionalID})
 		}
 	}
 	cluster.AcceptWallClock(samples.Wall)
@@ -136,4 +137,22 @@ func TestPrepareMembership_WithoutClusterTimeAllowsOnlyChangesThatAdvanceNoTime(
 	require.ErrorContains(t, prepareMembership(f.removeVoter(1)), "no cluster time")
 	f.changeMembership(f.removeVoter(1), 0)
 	require.EqualValues(t, -1000, f.getBounds().Expiry)
+}
+
+func TestPrepareMembership_AwaitsOnlyAProvisionalReadingThatCausesADelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		offsets   []int64
+		isRefused bool
+	}{
+		"the provisional reading is late": {[]int64{0, -1000}, true},
+		"the delay is short":              {[]int64{0, -maxProvisionalDelayMs}, false},
+		"another clock is late":           {[]int64{-1000, 0}, false},
+		"a majority does not need it":     {[]int64{0, -1000, 0, 0}, false},
+	} {
+		f := newDelayFixture(t, test.offsets...)
+		f.provisionalID = 2
+		next := f.addVoter(0)
+		leader, _ := f.newLeader(0)
+		require.Equal(t, test.isRefused, leader.PrepareMembership(next) != nil, name)
+	}
 }

@@ -28,6 +28,8 @@ type peerClock struct {
 	isKnown, isSteady bool
 	// isCurrent is set if the samples are from the peer's latest connection.
 	isCurrent bool
+	// followsStepBack is set if the estimate began with an earlier time than its previous frame, as an overtaken frame has too.
+	followsStepBack bool
 	// offset is the estimate, and highestOffset plus maxDelay bounds the peer's clock from above.
 	offset, highestOffset, maxDelay int64
 	// firstOffset is the sample that maxDelay belongs to.
@@ -50,7 +52,8 @@ func (c *peerClock) addSample(frameTime int64, isSteady bool, now, helloTime int
 			*c = peerClock{}
 			return fmt.Errorf("the first sample of the peer's clock may be %d ms old, the limit is %d ms", maxDelay, clock.MaxSampleDelayMs)
 		}
-		*c = peerClock{isKnown: true, isCurrent: true, isSteady: isSteady, offset: offset, highestOffset: offset, firstOffset: offset, maxDelay: maxDelay}
+		followsStepBack := c.isCurrent && isSteady == c.isSteady
+		*c = peerClock{isKnown: true, isCurrent: true, isSteady: isSteady, followsStepBack: followsStepBack, offset: offset, highestOffset: offset, firstOffset: offset, maxDelay: maxDelay}
 	}
 	c.offset, c.highestOffset = max(c.offset, offset), max(c.highestOffset, offset)
 	c.frameTime, c.frameOffset = frameTime, offset
@@ -78,12 +81,18 @@ func (c *peerClock) handleTick(tick int64, isConnected bool) (isContradicted boo
 // getStartOffset returns the peer's clock for the start of the steady clock, which keeps any error of it for long.
 // The wall clock replaces a late sample if the peer's clock can be that late, and otherwise a better sample is awaited.
 func (c *peerClock) getStartOffset(wall int64) (offset int64, isPrecise bool) {
-	maxOffset := c.firstOffset + c.maxDelay
-	if wall <= maxOffset && clock.IsAgreement(wall, c.offset) {
+	if wall <= c.firstOffset+c.maxDelay && clock.IsAgreement(wall, c.offset) {
 		return max(wall, c.offset), true
 	}
-	return c.offset, maxOffset-c.offset <= maxStartErrorMs || c.ageTicks >= maxStartWaitTicks
+	return c.offset, c.isPrompt() || c.ageTicks >= maxStartWaitTicks
 }
+
+// isProvisional reports whether the estimate may be much too low, and a better sample is still awaited.
+func (c *peerClock) isProvisional() bool {
+	return (c.followsStepBack || !c.isPrompt()) && c.ageTicks < maxStartWaitTicks
+}
+
+func (c *peerClock) isPrompt() bool { return c.firstOffset+c.maxDelay-c.offset <= maxStartErrorMs }
 
 // GetClusterClock returns the estimate of cluster time, relative to GetElapsedMilli.
 func (t *Transport) GetClusterClock() *clock.Cluster { return t.clusterClock }
@@ -122,7 +131,10 @@ func (t *Transport) updateClusterClock(tick int64) {
 		}
 		// A starting peer sends its wall clock, which is not the clock that it will continue.
 		if estimate.isKnown && (estimate.isSteady || t.config.MayLackSteadyClocks != nil && t.config.MayLackSteadyClocks()) {
-			samples.Readings = append(samples.Readings, clock.Reading{NodeID: peer.nodeID, StoreID: storeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay})
+			samples.Readings = append(samples.Readings, clock.Reading{
+				NodeID: peer.nodeID, StoreID: storeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay,
+				IsProvisional: estimate.isProvisional(),
+			})
 		}
 		// A disconnected peer may step its clock. Before the start its last sample
 		// counts, because clock.Cluster.AllowWallClocks relies on it.

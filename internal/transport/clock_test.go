@@ -81,3 +81,18 @@ func TestPeerClock_ForgetsADisconnectedPeer(t *testing.T) {
 	}
 	require.False(t, estimate.isKnown)
 }
+
+func TestPeerClock_IsProvisionalUntilAPromptSampleOrTheEndOfTheWait(t *testing.T) {
+	var late peerClock
+	require.NoError(t, late.addSample(peerOffsetMs, true, 1000, 0))
+	prompt := late
+	require.NoError(t, prompt.addSample(peerOffsetMs+1100, true, 1100, 0))
+	require.False(t, prompt.isProvisional())
+	require.NoError(t, prompt.addSample(peerOffsetMs, true, 1101, 0))
+	require.True(t, prompt.isProvisional(), "the frame may have been overtaken")
+	for tick := range int64(maxStartWaitTicks) {
+		require.True(t, late.isProvisional())
+		late.handleTick(tick, true)
+	}
+	require.False(t, late.isProvisional())
+}

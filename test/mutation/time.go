@@ -7,6 +7,11 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "late_sample_sets_expiry_delay",
+		replacements: []replacement{{"internal/shard/expiry_delay.go", "advanceMs > maxProvisionalDelayMs", "false"}},
+		tests:        []testName{{"internal/shard", "TestPrepareMembership_AwaitsOnlyAProvisionalReadingThatCausesADelay"}},
+	},
+	{
 		name:         "expiry_delay_omits_earlier_format",
 		replacements: []replacement{{"internal/node/replicas.go", "s.engine.GetLastExpiry(hosted.span)", "0"}},
 		tests:        []testName{nameSimulationTest("TestTTL_OfAnEarlierFormatIsNotShortenedByAChangeOfVoters")},
