@@ -9,7 +9,7 @@ deadline and tells its time. The node dates the call anew, and the write applies
 So had the test of whether a call has begun after a rewind, in the node and in the Go client.
 
 **Fix.** A renewal adds what the wall clock has gained on the monotonic clock, as the Go client already did. The node counts that from 5 s of running time before it read the request, which
-covers a request that was in its socket. The first deadline needs no correction, because the node's cluster time has stood still too.
+covers a request that was in its socket. The first deadline [seemed](suspension-before-first-deadline.md) to need no correction, because the node's cluster time has stood still too.
 
 **Cost.** A forward step of the wall clock looks the same. If it exceeds the grace period, a call that needs a renewal ends as unknown if it was in progress or arrived within 5 s. Other calls are not affected.
 

@@ -150,7 +150,7 @@ func (f *framedConnection) acquireMemory(account *budget.Account, size int64) bo
 // beginMessage reports whether it has consumed the header.
 func (f *framedConnection) beginMessage(size int, isFinal bool) bool {
 	if f.grant == nil {
-		f.arrivedAt = f.server.pauses.getEarliestArrival()
+		f.arrival = f.server.pauses.getArrival()
 	}
 	switch {
 	case isFinal:

@@ -45,8 +45,8 @@ type messageReceiver struct {
 	// onWaiting is nil for a unary call. For a stream it runs every pongInterval
 	// while the node, rather than the client, delays the next message.
 	onWaiting func()
-	// arrivedAt is the server's uptime at which the current message may have arrived.
-	arrivedAt time.Duration
+	// arrival is that of the current message.
+	arrival arrival
 	// acceptsOnlySmallMessages is set for a service whose replies repeat the request, and are not charged.
 	acceptsOnlySmallMessages bool
 }
@@ -63,7 +63,7 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 	if err != nil {
 		return 0, err
 	}
-	r.arrivedAt = r.server.pauses.getEarliestArrival()
+	r.arrival = r.server.pauses.getArrival()
 	if size > smallMessageSize {
 		if r.acceptsOnlySmallMessages {
 			return 0, status.Errorf(codes.InvalidArgument, "the message has %d bytes, which exceeds this method's limit of %d", size, smallMessageSize)

@@ -13,7 +13,7 @@ import (
 )
 
 func TestAccept_BuffersNoLargeResponseForAClientThatReadsNothing(t *testing.T) {
-	s := New(Config{Registry: prometheus.NewRegistry()})
+	s := New(Config{Node: fixedTimeNode{}, Registry: prometheus.NewRegistry()})
 	defer s.Close()
 	plain, err := network.TCP{}.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)

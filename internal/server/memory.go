@@ -95,7 +95,7 @@ type leaseKey struct{}
 func startLease(ctx context.Context, c *connection) (context.Context, *lease) {
 	c.beginRequest()
 	l := &lease{connection: c, reservation: reservation{account: c.memory.Results}, responses: make(chan *onelogv1.Response, 1)}
-	l.arrivedAt = c.listener.server.pauses.getEarliestArrival()
+	l.arrival = c.listener.server.pauses.getArrival()
 	return context.WithValue(ctx, leaseKey{}, l), l
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,9 +22,25 @@ type pauseMeter struct {
 	next    int
 	// earliestArrival is the result of getEarliestArrival.
 	earliestArrival atomic.Int64
-	// wallLeads is a ring of results of Server.getWallLead, with the indexes of samples. minWallLead is their minimum.
-	wallLeads   [pauseSampleCount]time.Duration
-	minWallLead atomic.Int64
+	// These have the results of Server.getWallLead and Server.getClusterLead, with the indexes of samples.
+	wallLeads, clusterLeads leadRing
+}
+
+// leadRing keeps the minimum of a clock's recent leads over the uptime.
+type leadRing struct {
+	leads   [pauseSampleCount]time.Duration
+	minLead atomic.Int64
+}
+
+func (r *leadRing) setLead(index int, lead time.Duration) {
+	r.leads[index] = lead
+	r.minLead.Store(int64(slices.Min(r.leads[:])))
+}
+
+// arrival has lower bounds of the server's clocks when a request reached its socket.
+type arrival struct {
+	// arrivedAt is the uptime. The leads are from before any suspension during which the request may have been in the socket.
+	arrivedAt, wallLead, clusterLead time.Duration
 }
 
 func newPauseMeter() *pauseMeter {
@@ -34,10 +51,10 @@ func newPauseMeter() *pauseMeter {
 	return m
 }
 
-// addSample runs at least pauseSampleInterval after its previous call.
-func (m *pauseMeter) addSample(now, wallLead time.Duration) {
-	m.wallLeads[m.next] = wallLead
-	m.minWallLead.Store(int64(slices.Min(m.wallLeads[:])))
+// addSample runs at least pauseSampleInterval after its previous call. An unknown clusterLead keeps the previous one.
+func (m *pauseMeter) addSample(now, wallLead, clusterLead time.Duration) {
+	m.wallLeads.setLead(m.next, wallLead)
+	m.clusterLeads.setLead(m.next, cmp.Or(clusterLead, m.clusterLeads.leads[(m.next+pauseSampleCount-1)%pauseSampleCount]))
 	m.samples[m.next], m.next = now, (m.next+1)%pauseSampleCount
 	runningCount := 0
 	for runningCount < pauseSampleCount-1 && m.getSample(runningCount+1)-m.getSample(runningCount) <= maxSampleGap {
@@ -58,6 +75,19 @@ func (m *pauseMeter) getEarliestArrival() time.Duration {
 	return time.Duration(m.earliestArrival.Load())
 }
 
+// getArrival returns the arrival of a request whose first bytes are read now.
+func (m *pauseMeter) getArrival() arrival {
+	return arrival{m.getEarliestArrival(), time.Duration(m.wallLeads.minLead.Load()), time.Duration(m.clusterLeads.minLead.Load())}
+}
+
+// getClusterLead returns cluster time minus the uptime, or 0 while it is unknown.
+func (s *Server) getClusterLead() time.Duration {
+	if !s.config.Node.HasClusterTime() {
+		return 0
+	}
+	return time.Duration(s.config.Node.GetClusterTime())*time.Millisecond - s.getUptime()
+}
+
 // getWallLead returns what the wall clock has gained on the uptime, which stands still while the machine is suspended.
 func (s *Server) getWallLead() time.Duration {
 	now := time.Now()
@@ -70,7 +100,7 @@ func (s *Server) samplePauses() {
 	for {
 		select {
 		case <-timer.C:
-			s.pauses.addSample(s.getUptime(), s.getWallLead())
+			s.pauses.addSample(s.getUptime(), s.getWallLead(), s.getClusterLead())
 			timer.Reset(pauseSampleInterval)
 		case <-s.closed:
 			return

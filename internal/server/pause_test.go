@@ -12,7 +12,7 @@ func TestPauseMeter_DatesRequestsBeforeRecentPauses(t *testing.T) {
 	runFor := func(sampleCount int) {
 		for range sampleCount {
 			now += pauseSampleInterval
-			meter.addSample(now, 0)
+			meter.addSample(now, 0, 0)
 		}
 	}
 	runFor(3)
@@ -37,10 +37,10 @@ func TestPauseMeter_DatesNoRequestAfterItsArrival(t *testing.T) {
 			meter, arrivedAt := newPauseMeter(), time.Duration(0)
 			for range earlierSampleCount {
 				arrivedAt += pauseSampleInterval
-				meter.addSample(arrivedAt, 0)
+				meter.addSample(arrivedAt, 0, 0)
 			}
 			for index := range unreadSampleCount {
-				meter.addSample(arrivedAt+gap+time.Duration(index)*pauseSampleInterval, 0)
+				meter.addSample(arrivedAt+gap+time.Duration(index)*pauseSampleInterval, 0, 0)
 				require.LessOrEqual(t, meter.getEarliestArrival(), arrivedAt, "sample %d after a gap of %v", index, gap)
 			}
 		}

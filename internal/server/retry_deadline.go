@@ -14,10 +14,8 @@ import (
 // retryDeadline gives all attempts that this node makes for a request the same
 // Request.retry_deadline_ms, unless the caller has set one.
 type retryDeadline struct {
-	// arrivedAt is the server's uptime from which the deadline counts.
-	arrivedAt time.Duration
-	// wallLead is Server.getWallLead from before any suspension during which the request may have been in its socket.
-	wallLead time.Duration
+	// The deadline counts from the arrival.
+	arrival
 	// sentAgeMs is the Request.call_age_ms with which the request was sent.
 	sentAgeMs             uint32
 	remainingRenewalCount uint8
@@ -36,8 +34,9 @@ func (s *Server) getCallTime(topology *nodev1.Topology) uint64 {
 
 func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server, view *clusterView, shard uint32) {
 	if request.NeedsRetryDeadline(message) {
-		d.remainingRenewalCount, d.wallLead = request.MaxRenewalCount, time.Duration(s.pauses.minWallLead.Load())
-		d.setDeadline(message, s.getUptime()-d.arrivedAt, s.getCallTime(view.topology), view.timeEpochs[shard].Load())
+		d.remainingRenewalCount = request.MaxRenewalCount
+		nowMs := s.getCallTime(view.topology)
+		d.setDeadline(message, d.getClusterAge(s, nowMs), nowMs, view.timeEpochs[shard].Load())
 	}
 	d.sentAgeMs = message.CallAgeMs
 }
@@ -92,6 +91,13 @@ func (d *retryDeadline) renewEpoch(message *onelogv1.Request, response *onelogv1
 	view.timeEpochs[shard].Store(epoch)
 	message.RetryTimeEpoch = epoch
 	return true
+}
+
+// getClusterAge returns the age at this node's cluster time nowMs. It includes a suspension as far as that time has made up
+// for it. A step of only the wall clock, or only cluster time, does not count.
+func (d *retryDeadline) getClusterAge(s *Server, nowMs uint64) time.Duration {
+	elapsed := time.Duration(nowMs)*time.Millisecond - (d.arrivedAt + d.clusterLead)
+	return max(s.getUptime()-d.arrivedAt, min(elapsed, d.getMaxAge(s)))
 }
 
 // getMaxAge includes a suspension of this machine, which the shard's time has counted. A forward step of the wall clock looks the same.

@@ -175,7 +175,7 @@ func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure 
 	coverUndatedRetries(e.message)
 	isDatedBySender := e.message.RetryDeadlineMs != 0
 	// Only a sender with timeouts corrects sent_at_ms after a suspension. Any other would be refused for hours.
-	if e.arrivedAt = r.arrivedAt; !isDatedBySender || e.message.TimeoutMs != 0 {
+	if e.arrival = r.arrival; !isDatedBySender || e.message.TimeoutMs != 0 {
 		e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)
 	}
 	e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)

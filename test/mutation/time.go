@@ -7,6 +7,11 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "first_deadline_ignores_suspension",
+		replacements: []replacement{{"internal/server/retry_deadline.go", "min(elapsed, d.getMaxAge(s))", "min(elapsed, 0)"}},
+		tests:        []testName{{"internal/server", "TestFirstDeadline_CountsASuspensionThatClusterTimeHasMadeUpFor"}},
+	},
+	{
 		name:         "late_sample_sets_expiry_delay",
 		replacements: []replacement{{"internal/shard/expiry_delay.go", "advanceMs > maxProvisionalDelayMs", "false"}},
 		tests:        []testName{{"internal/shard", "TestPrepareMembership_AwaitsOnlyAProvisionalReadingThatCausesADelay"}},
