@@ -90,7 +90,7 @@ func TestPeerClock_IsProvisionalUntilAPromptSampleOrTheEndOfTheWait(t *testing.T
 	require.False(t, prompt.isProvisional())
 	require.NoError(t, prompt.addSample(peerOffsetMs, true, 1101, 0))
 	require.True(t, prompt.isProvisional(), "the frame may have been overtaken")
-	for tick := range int64(maxStartWaitTicks) {
+	for tick := range maxStartWaitTicks {
 		require.True(t, late.isProvisional())
 		late.handleTick(tick, true)
 	}
