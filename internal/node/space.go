@@ -5,6 +5,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
 )
 
 // Tables free the space of deleted and expired records only after a flush, and flushes follow the
@@ -89,10 +90,10 @@ func (s *spaceState) scheduleDeletionFlush(appliedIndex uint64, now int64) {
 
 // idleShard is the input and the result of engine.ReclaimIdle.
 type idleShard struct {
-	hosted        *hostedReplica
-	span          keyspace.Span
-	retentionTime uint64
-	needsFlush    bool
+	hosted     *hostedReplica
+	span       keyspace.Span
+	nextTime   shardtime.Time
+	needsFlush bool
 }
 
 func (w *worker) reclaimIdleShards(isLowOnSpace bool) {
@@ -117,7 +118,9 @@ func (w *worker) reclaimIdleShards(isLowOnSpace bool) {
 		} else if hosted.GetState().HasDeletions() {
 			hosted.space.scheduleDeletionFlush(hosted.GetAppliedIndex(), w.now)
 		}
-		idleShards = append(idleShards, idleShard{hosted: hosted, span: hosted.span, retentionTime: hosted.GetNextRetentionTime()})
+		nextTime := hosted.GetState().GetShardTime()
+		nextTime.Deadline = nextTime.ToDeadline(hosted.GetNextRetentionTime())
+		idleShards = append(idleShards, idleShard{hosted: hosted, span: hosted.span, nextTime: nextTime})
 	}
 	if len(idleShards) == 0 || r.isRunning {
 		return
@@ -126,7 +129,7 @@ func (w *worker) reclaimIdleShards(isLowOnSpace bool) {
 		for index := range idleShards {
 			idle := &idleShards[index]
 			// The engine reports damage itself, and the next audit repeats after another error.
-			idle.needsFlush, _ = s.engine.ReclaimIdle(s.ctx, idle.span, idle.retentionTime)
+			idle.needsFlush, _ = s.engine.ReclaimIdle(s.ctx, idle.span, &idle.nextTime)
 		}
 		w.post(func() { w.finishReclaim(idleShards) })
 	})

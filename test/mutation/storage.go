@@ -147,6 +147,11 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/node", "TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies"}},
 	},
 	{
+		name:         "outage_delays_reclaim",
+		replacements: []replacement{{"internal/storage/engine/histogram.go", "expiresAt%2 == 0", "false"}},
+		tests:        []testName{{"internal/storage/engine", "TestExpiry_AfterAnOutageReclaimsEachKindOfRecordByItsOwnClock"}},
+	},
+	{
 		name:         "salvage_needs_the_state",
 		replacements: []replacement{{"internal/storage/engine/salvage.go", "isStateLost := errors.Is(err, ErrDamaged)", "isStateLost := false"}},
 		tests:        []testName{{"internal/storage/engine", "TestSalvage_WithoutAReadableStateKeepsTheRecordsAndTheDamage"}},

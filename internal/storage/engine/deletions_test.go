@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
@@ -80,7 +81,7 @@ func TestReclaimIdle_AsksForAFlushOnceAFifthHasExpired(t *testing.T) {
 		f.flushRecords(records, 0)
 		tableBytes := f.getTableBytes()
 		requireNeedsFlush := func(retentionTime uint64, expected bool) {
-			needsFlush, err := f.engine.ReclaimIdle(context.Background(), testSpans[0], retentionTime)
+			needsFlush, err := f.engine.ReclaimIdle(context.Background(), testSpans[0], &shardtime.Time{Deadline: retentionTime})
 			require.NoError(f, err)
 			require.Equal(f, expected, needsFlush, "retention time %d", retentionTime)
 		}

@@ -54,8 +54,8 @@ func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (b
 }
 
 // ReclaimIdle is for a shard that takes too few writes to flush soon. It starts a rewrite if one is due
-// at the flushed time. Otherwise it reports whether a flush at retentionTime would make one due.
-func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, retentionTime uint64) (needsFlush bool, err error) {
+// at the flushed time. Otherwise it reports whether a flush at shardTime would make one due.
+func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, shardTime *shardtime.Time) (needsFlush bool, err error) {
 	if err := e.beginCall(); err != nil {
 		return false, err
 	}
@@ -68,7 +68,7 @@ func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, retentionT
 	if shard.histogram == nil || shard.rewrite != nil {
 		return false, nil
 	}
-	if shard.isIdle, err = e.isRewriteDue(shard, shard.histogram.getExpiredBytesAt(retentionTime), true); !shard.isIdle {
+	if shard.isIdle, err = e.isRewriteDue(shard, shard.histogram.getExpiredBytesAt(shardTime), true); !shard.isIdle {
 		return false, e.checkError(err)
 	}
 	isDue, err := e.isRewriteDue(shard, shard.histogram.expiredBytes, true)
@@ -124,7 +124,7 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 		return nil
 	}
 	shardTime := shardtime.FromState(state)
-	histogram := shard.histogram.cloneAt(shardTime.GetRetention())
+	histogram := shard.histogram.cloneAt(&shardTime)
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
 	defer writer.removeTables()
 	excise := pebble.KeyRange{Start: progress.nextKey}

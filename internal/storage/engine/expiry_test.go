@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
+	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -136,19 +137,19 @@ func TestExpiryHistogram_CountsBytesNeverEarlyAndAtMostSixteenthLate(t *testing.
 		shardTime := rapid.Uint64Range(0, 1<<42).Draw(t, "shardTime")
 		ttl := rapid.Uint64Range(1, 1<<42).Draw(t, "ttl")
 		histogram := newExpiryHistogram()
-		histogram.addRecord(100, shardTime+ttl, shardTime)
-		histogram = histogram.cloneAt(shardTime + rapid.Uint64Range(0, ttl-1).Draw(t, "elapsed"))
+		histogram.deadlines.addRecord(100, shardTime+ttl, shardTime)
+		histogram = histogram.cloneAt(&shardtime.Time{Deadline: shardTime + rapid.Uint64Range(0, ttl-1).Draw(t, "elapsed")})
 		require.Zero(t, histogram.expiredBytes)
-		require.EqualValues(t, 100, histogram.cloneAt(shardTime+ttl+max(ttl/16, 1024)).expiredBytes)
+		require.EqualValues(t, 100, histogram.cloneAt(&shardtime.Time{Deadline: shardTime + ttl + max(ttl/16, 1024)}).expiredBytes)
 	})
 }
 
 func TestExpiryHistogram_BoundsBucketCount(t *testing.T) {
 	histogram := newExpiryHistogram()
 	for ttl := 1.0; ttl < math.MaxInt64; ttl *= 1.001 {
-		histogram.addRecord(1, uint64(ttl), 0)
+		histogram.deadlines.addRecord(1, uint64(ttl), 0)
 	}
-	require.Less(t, len(histogram.buckets), maxBucketCount)
+	require.Less(t, len(histogram.deadlines), maxBucketCount)
 }
 
 func TestRewrite_StoresNothingForAShardThatWasNeverStored(t *testing.T) {

@@ -101,7 +101,7 @@ func (e *Engine) writeStagedTable(staged *StagedFlush) error {
 		// The new table can have live records that have expired at the previous time.
 		shard.flushedTime.Store(nil)
 	}
-	staged.histogram = shard.histogram.cloneAt(shardTime.GetRetention())
+	staged.histogram = shard.histogram.cloneAt(&shardTime)
 	if err := e.writeMemtable(&staged.writer, shard, request, staged.histogram); err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushR
 			histogram.expiredBytes += uint64(len(key))
 			tombstones.addTombstone(key, value)
 		case expiresAt != 0:
-			histogram.addRecord(len(key)+len(value), expiresAt, shardTime.GetRetention())
+			histogram.addRecord(key, value, expiresAt, &shardTime)
 			if isDiscardable(key, value, expiresAt) {
 				discardableCount++
 			}

@@ -101,10 +101,9 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 		return err
 	}
 	defer e.calls.Done()
-	histogram, shardTime := newExpiryHistogram(), shardtime.FromState(state)
-	i.deadlines.addTo(histogram, shardTime.RetentionLag)
-	i.retentions.addTo(histogram, 0)
-	histogram = histogram.cloneAt(shardTime.GetRetention())
+	shardTime := shardtime.FromState(state)
+	staged := expiryHistogram{deadlines: i.deadlines.buckets, retentions: i.retentions.buckets, retentionLag: shardTime.RetentionLag}
+	histogram := staged.cloneAt(&shardTime)
 	writer.logIndex = state.Index
 	if err := writer.addStateTable(i.span, storedState{applied: state, histogram: histogram}); err != nil {
 		return err

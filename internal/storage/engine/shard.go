@@ -188,5 +188,6 @@ func decodeState(value []byte) (storedState, error) {
 	if err := errors.Join(err, state.applied.UnmarshalVT(message), decoder.Err()); err != nil {
 		return storedState{}, fmt.Errorf("%w: decode state: %w", disk.ErrCorrupt, err)
 	}
+	state.histogram.splitBuckets(state.applied.RetentionLagMs)
 	return state, nil
 }
