@@ -14,6 +14,7 @@ and every release since 1.0.0 does nothing with a plan above version 1.
 
 **Fix.** A plan in which a node has a lost store has version 2, from the write that adds the fence. The controller returns to version 1 once there is no such node and all nodes serve, so a
 cluster that was once recovered still upgrades and rolls back as before. `status` and the commands name a metadata leader that refuses the plan.
+`recover` refuses a survivor of 504bdeb too, which would store version 1.
 
 | Option | Result |
 |---|---|
@@ -25,7 +26,7 @@ cluster that was once recovered still upgrades and rolls back as before. `status
 **Safety.** A controller acts only on a plan that it has read after its polls. So it never sees a fenced store together with a plan from before the fence, unless it leads the lost metadata group.
 No election, membership or stored record changes.
 
-**Limit.** A recovery on nodes of an earlier release is protected only once a controller of this release has run. A directory that was moved aside is not protected after its node has been rebuilt.
+**Limit.** A recovery by an earlier release is protected only once a controller of this release has run. A directory that was moved aside is not protected after its node has been rebuilt.
 
 **Cost.** While an earlier release leads the metadata group in that period, nothing is repaired or moved. That includes 504bdeb. Shards keep serving, and an upgrade of that node ends it.
 

@@ -22,4 +22,4 @@ The other replicas are revoked, but not erased: on real processes that procedure
 **Cost.** Versions after a recovery exceed 2^53, so the metric `onelog_topology_version` and a JSON parser with floating-point numbers round them. Within one second, the node ID decides which recovery continues.
 A shard with two running histories is not repaired until `recover` is repeated.
 
-**Tests.** `TestRaiseVersion_SeparatesSimultaneousRecoveriesOnDifferentNodes`, `TestPlanFromSurvey_KeepsTheWritesOfEachHistory`, `TestCheckReleases_RefusesASurvivorThatReportsNoLastWrite` and `TestPlanner_ErasesNoReplicaWithWritesAfterTheFork`.
+**Tests.** `TestRaiseVersion_SeparatesSimultaneousRecoveriesOnDifferentNodes`, `TestPlanFromSurvey_KeepsTheWritesOfEachHistory`, `TestCheckReleases_RefusesASurvivorOfAnEarlierRelease` and `TestPlanner_ErasesNoReplicaWithWritesAfterTheFork`.

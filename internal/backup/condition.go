@@ -23,10 +23,10 @@ import (
 
 var errEarlierRelease = errors.New("the node runs an earlier release, with which a recovery can lose more writes; restart it with this release")
 
-// checkReleases refuses a survivor that reports no last write. Its release would not stop for a later recovery that omits it.
+// checkReleases refuses a survivor of an earlier release, which could become the controller before the lost stores are protected.
 func (r *Recovery) checkReleases() error {
 	for _, descriptor := range r.listServingNodes() {
-		if r.survey.Statuses[descriptor.Id].OmitsLastWrites() {
+		if !r.survey.Statuses[descriptor.Id].ProtectsLostStores {
 			return retry.MarkPermanent(fmt.Errorf("node %d: %w", descriptor.Id, errEarlierRelease))
 		}
 	}

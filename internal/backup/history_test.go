@@ -85,7 +85,7 @@ func TestPlanFromSurvey_KeepsTheWritesOfEachHistory(t *testing.T) {
 	}
 }
 
-func TestCheckReleases_RefusesASurvivorThatReportsNoLastWrite(t *testing.T) {
+func TestCheckReleases_RefusesASurvivorOfAnEarlierRelease(t *testing.T) {
 	replica := newHistoryReplica(1, 0, 2, 10, 1)
 	recovery := &Recovery{survey: &recoverySurvey{Survey: &cluster.Survey{
 		Topology: &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{{Id: 1}}},
@@ -93,6 +93,8 @@ func TestCheckReleases_RefusesASurvivorThatReportsNoLastWrite(t *testing.T) {
 	}}}
 	require.ErrorIs(t, recovery.checkReleases(), errEarlierRelease)
 	replica.LastWriteIndex = 1
+	require.ErrorIs(t, recovery.checkReleases(), errEarlierRelease)
+	recovery.survey.Statuses[1].ProtectsLostStores = true
 	require.NoError(t, recovery.checkReleases())
 }
 

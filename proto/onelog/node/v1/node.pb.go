@@ -2288,6 +2288,8 @@ type NodeStatus struct {
 	FormerNodes []*NodeDescriptor `protobuf:"bytes,61,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"`
 	// The table bytes of the store's largest shard.
 	LargestShardBytes uint64 `protobuf:"varint,62,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
+	// The release's controller stops those of earlier releases while a store is lost, and checks Topology.unsurveyed.
+	ProtectsLostStores bool `protobuf:"varint,63,opt,name=protects_lost_stores,json=protectsLostStores,proto3" json:"protects_lost_stores,omitempty"`
 	// The disk counts as full while free_bytes is below reserve_bytes.
 	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
@@ -2486,6 +2488,13 @@ func (x *NodeStatus) GetLargestShardBytes() uint64 {
 		return x.LargestShardBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetProtectsLostStores() bool {
+	if x != nil {
+		return x.ProtectsLostStores
+	}
+	return false
 }
 
 func (x *NodeStatus) GetFreeBytes() uint64 {
@@ -4236,7 +4245,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"lacksSpace\x12,\n" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xe8\t\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\x9a\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4266,7 +4276,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"recoveryId\x12\x1b\n" +
 	"\tis_fenced\x18< \x01(\bR\bisFenced\x12A\n" +
 	"\fformer_nodes\x18= \x03(\v2\x1e.onelog.node.v1.NodeDescriptorR\vformerNodes\x12.\n" +
-	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x12\x1d\n" +
+	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x120\n" +
+	"\x14protects_lost_stores\x18? \x01(\bR\x12protectsLostStores\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12>\n" +
