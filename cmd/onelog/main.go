@@ -31,6 +31,7 @@ func main() {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
 	requireDecimalFlags(rootCommand)
+	refuseRepeatedFlags(rootCommand)
 	rootCommand.SetArgs(protectNegativeNumbers(rootCommand, os.Args[1:]))
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		rootCommand.PrintErrln("onelog:", err)

@@ -1,0 +1,11 @@
+# A repeated flag replaced the first
+
+**Found by** an independent check by a model, on real processes of 504bdeb.
+
+**How it showed.** `incr balance -500 --min 0 --min -1000` took a balance of 10 to -490. An increment with two idempotency keys applied again when it was repeated with the first.
+
+**Cause.** The flag parser keeps the last value, whereas the Go client and HTTP refuse such a request.
+
+**Fix.** The flags that describe a request refuse a second, different value. Connection flags and timeouts can still be overridden.
+
+**Test.** `TestCommand_RefusesARequestFlagWithTwoValues`.
