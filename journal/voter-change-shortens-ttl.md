@@ -22,6 +22,6 @@ Only a change to an odd number of voters can advance the time, and a leader with
 **Cost.** After such a change, TTLs last longer by the delay, at most 10 s, until the TTLs from before the change have ended. That holds even if the clocks are corrected meanwhile.
 A shard with TTLs does not complete a move while its leader has no cluster time.
 
-**What remains.** The advance is as exact as the samples, so it can be short by the network's least delay. A leader of an earlier release neither sets nor applies the delay. `recover` and `restore` begin a new membership without one.
+**What remains.** The advance is as exact as the samples, so it can be short by the network's least delay. A leader of an earlier release neither sets nor applies the delay. `recover` and `restore` began a new membership without one, until [a later fix](recover-shortens-ttl.md).
 
 **Tests.** `TestTTL_IsNotShortenedByAChangeOfVoters`, `TestBounds_IgnoreTheClockOfAnotherStore` and `TestMaxExpiry_CountsAVoterWithoutAReadingButNoPlaceholder`.

@@ -36,6 +36,8 @@ type installation struct {
 	raiseCounter func(lastVersion uint64) uint64
 	// conditions is indexed by node ID. Without one, a node replaces no replica.
 	conditions map[uint32]*nodev1.RecoveryCondition
+	// statuses is indexed by node ID. It is nil if the source is from another cluster.
+	statuses map[uint32]*nodev1.NodeStatus
 }
 
 // createMembership returns voters on the nodes, with IDs from firstID.
@@ -109,7 +111,9 @@ func (i installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc)
 	}
 	return readShardFile(i.source, i.shardID, io.Discard, func(receive snapshot.ReceiveFunc) error {
 		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
-			state.Membership, state.IsUnmodifiedCopy = i.membership, i.membership.Origin != nil
+			membership := i.membership.CloneVT()
+			membership.ExpiryDelays = i.computeExpiryDelays(state)
+			state.Membership, state.IsUnmodifiedCopy = membership, i.membership.Origin != nil
 			// Lost writes may have deleted keys, so the fence is no longer valid.
 			state.LastVersion, state.ImportFence = i.raiseCounter(state.LastVersion), nil
 		}, send)

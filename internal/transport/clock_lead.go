@@ -67,6 +67,19 @@ func (t *Transport) EncodeClockLeads() (encoded []byte) {
 	return encoded
 }
 
+// GetPeerClockLags returns NodeStatus.peer_clock_lags_ms. It omits the peers that are not measurably behind.
+func (t *Transport) GetPeerClockLags() map[uint32]uint32 {
+	lagsMs := map[uint32]uint32{}
+	for _, peer := range t.ListPeers() {
+		peer.mutex.Lock()
+		if leadMs := peer.clockLead.leadMs; leadMs < -maxLeadFallMs {
+			lagsMs[peer.nodeID] = uint32(maxLeadFallMs - leadMs)
+		}
+		peer.mutex.Unlock()
+	}
+	return lagsMs
+}
+
 // RenewClockLeads returns encoded as the leads of boot bootNumber, or nil unless the preceding boot has stored them.
 func RenewClockLeads(encoded []byte, bootNumber uint64) []byte {
 	storedBootNumber, size := binary.Uvarint(encoded)

@@ -7,6 +7,16 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
+		name:         "recover_drops_expiry_delays",
+		replacements: []replacement{{"internal/backup/expiry_delay.go", "delay.EndTimeMs > source.ShardTimeMs", "false"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryAmongLaterClocks")},
+	},
+	{
+		name:         "recover_ignores_lost_clocks",
+		replacements: []replacement{{"internal/backup/expiry_delay.go", "advanceMs > 0", "false"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryAmongLaterClocks")},
+	},
+	{
 		name:         "first_deadline_ignores_suspension",
 		replacements: []replacement{{"internal/server/retry_deadline.go", "min(elapsed, d.getMaxAge(s))", "min(elapsed, 0)"}},
 		tests:        []testName{{"internal/server", "TestFirstDeadline_CountsASuspensionThatClusterTimeHasMadeUpFor"}},
