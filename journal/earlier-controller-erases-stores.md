@@ -12,7 +12,7 @@ during `recover`, or a survivor returns to that release. Each ended with no kept
 **Wrong guess.** We concluded that no version could exclude the old controller, because the cluster's format version rises only when all nodes support it. But the plan has a version of its own,
 and every release since 1.0.0 does nothing with a plan above version 1.
 
-**Fix.** A plan in which a node has a lost store has version 2, from the write that adds the fence. The controller returns to version 1 once there is no such node and all nodes serve, so a
+**Fix.** A plan in which a node has a lost store has version 2, from the write that adds the fence. The controller returns to version 1 once every such node serves again or is removed, so a
 cluster that was once recovered still upgrades and rolls back as before. `status` and the commands name a metadata leader that refuses the plan.
 `recover` refuses a survivor of 504bdeb too, which would store version 1.
 
@@ -29,6 +29,7 @@ No election, membership or stored record changes.
 **Limit.** A recovery by an earlier release is protected only once a controller of this release has run. A directory that was moved aside is not protected after its node has been rebuilt.
 
 **Cost.** While an earlier release leads the metadata group in that period, nothing is repaired or moved. That includes 504bdeb. Shards keep serving, and an upgrade of that node ends it.
+At first version 2 lasted while any node was down. A check by a model showed that a rollback then stopped the controller although no node was lost any more.
 
-**Tests.** `TestExternalRecover_StopsTheControllerOfAnEarlierRelease` with the binary of 651ab25, `TestPlanner_KeepsTheLostStoreFormatUntilEveryNodeServes`, and the mutations
+**Tests.** `TestExternalRecover_StopsTheControllerOfAnEarlierRelease` with the binary of 651ab25, `TestPlanner_KeepsTheLostStoreFormatUntilEveryLostNodeServes`, and the mutations
 `fence_readable_by_earlier_controller` and `lost_node_of_earlier_release_rebuilt`.

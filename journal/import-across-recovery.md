@@ -13,4 +13,6 @@
 
 **Cost.** An import fetches the routing once more. It also fails after a recovery that has lost none of its lines.
 
-**Test.** `TestImport_NeitherSucceedsNorResumesAcrossARecovery`.
+**Regression.** The last check first asked only `--endpoints`, so a complete import failed if those had stopped, as a check by a model showed. It now also asks the nodes of the first routing.
+
+**Tests.** `TestImport_NeitherSucceedsNorResumesAcrossARecovery` and `TestImport_SucceedsAfterItsOnlyEndpointHasStopped`.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -83,12 +84,17 @@ func (f *clientFlags) getClientConfig() (client.Config, error) {
 
 // findCluster waits for the routing of the expected cluster, and restricts all later
 // connections to that cluster.
-func (f *clientFlags) findCluster(ctx context.Context) (*onelogv1.Routing, error) {
+func (f *clientFlags) findCluster(ctx context.Context, knownNodes ...*onelogv1.Routing_Node) (*onelogv1.Routing, error) {
 	config, err := f.getClientConfig()
 	if err != nil {
 		return nil, err
 	}
 	dialer := rpc.Dialer{Network: network.TCP{}, TLS: config.TLS}
+	for _, node := range knownNodes {
+		if !slices.Contains(config.Endpoints, node.ClientAddress) {
+			config.Endpoints = append(slices.Clip(config.Endpoints), node.ClientAddress)
+		}
+	}
 	routing, err := discovery.Finder{Dial: dialer.Dial, LookupHost: net.DefaultResolver.LookupHost, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)

@@ -154,7 +154,7 @@ func (c *importCommand) importIntoCluster(input io.Reader, size int64, options b
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), c.flags.retryTimeout)
 	defer cancel()
-	latest, err := c.flags.findCluster(ctx)
+	latest, err := c.flags.findCluster(ctx, routing.Nodes...)
 	if err != nil {
 		return summary, fmt.Errorf("check for a recovery during the import: %w", err)
 	}

@@ -3,6 +3,7 @@ package bulk_test
 import (
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,13 +15,48 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
+const importedLine = `{"key": "balance", "value": "100"}` + "\n"
+
 func TestImport_NeitherSucceedsNorResumesAcrossARecovery(t *testing.T) {
-	const line = `{"key": "balance", "value": "100"}` + "\n"
 	c, inputPath := startCluster(t, devcluster.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "input.jsonl")
 	checkpointPath := inputPath + ".checkpoint"
 	var output strings.Builder
 	command := newPipedCommand(t, c, "import", "-", "--checkpoint", checkpointPath)
 	command.Stderr = &output
+	input := startImport(t, command, checkpointPath)
+	require.NoError(t, c.Kill(2))
+	require.NoError(t, c.Kill(3))
+	c.RequireSuccess("recover", "--lost-nodes", "2,3", "--accept-data-loss")
+	require.NoError(t, c.Restart(2))
+	require.NoError(t, c.Restart(3))
+	c.WaitHealthy()
+	_, err := io.WriteString(input, importedLine)
+	require.NoError(t, err)
+	require.NoError(t, input.Close())
+	require.Error(t, command.Wait())
+	require.Contains(t, output.String(), bulk.ErrRecovered.Error())
+
+	require.NoError(t, os.WriteFile(inputPath, []byte(importedLine), 0o600))
+	c.RequireFailure(bulk.ErrRecovered.Error(), "import", inputPath, "--checkpoint", checkpointPath)
+	c.RequireSuccess("import", inputPath, "--checkpoint", checkpointPath, "--restart")
+}
+
+func TestImport_SucceedsAfterItsOnlyEndpointHasStopped(t *testing.T) {
+	c, checkpointPath := startCluster(t, devcluster.Options{ShardCount: 1}), filepath.Join(t.TempDir(), "checkpoint")
+	var output strings.Builder
+	command := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "import", "-", "--checkpoint", checkpointPath,
+		"--endpoints", c.Endpoints[0], "--timeout", devtest.GetTimeout(t).String())
+	command.Stderr = &output
+	input := startImport(t, command, checkpointPath)
+	require.NoError(t, c.Kill(1))
+	_, err := io.WriteString(input, importedLine)
+	require.NoError(t, err)
+	require.NoError(t, input.Close())
+	require.NoError(t, command.Wait(), &output)
+}
+
+// startImport returns the command's standard input once it has connected.
+func startImport(t *testing.T, command *exec.Cmd, checkpointPath string) io.WriteCloser {
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -28,19 +64,5 @@ func TestImport_NeitherSucceedsNorResumesAcrossARecovery(t *testing.T) {
 		_, err := os.Stat(checkpointPath)
 		return err == nil
 	})
-	require.NoError(t, c.Kill(2))
-	require.NoError(t, c.Kill(3))
-	c.RequireSuccess("recover", "--lost-nodes", "2,3", "--accept-data-loss")
-	require.NoError(t, c.Restart(2))
-	require.NoError(t, c.Restart(3))
-	c.WaitHealthy()
-	_, err = io.WriteString(input, line)
-	require.NoError(t, err)
-	require.NoError(t, input.Close())
-	require.Error(t, command.Wait())
-	require.Contains(t, output.String(), bulk.ErrRecovered.Error())
-
-	require.NoError(t, os.WriteFile(inputPath, []byte(line), 0o600))
-	c.RequireFailure(bulk.ErrRecovered.Error(), "import", inputPath, "--checkpoint", checkpointPath)
-	c.RequireSuccess("import", inputPath, "--checkpoint", checkpointPath, "--restart")
+	return input
 }

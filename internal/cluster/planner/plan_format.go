@@ -28,14 +28,15 @@ func RaisePlanFormat(plan *adminv1.Plan) {
 	}
 }
 
-// proposePlanFormat lowers the version only once every node serves, because
+// proposePlanFormat lowers the version only once every node that had a lost store serves, because
 // LostStoreIds lacks a fenced store that the lost metadata group has adopted.
 func (p *Planner) proposePlanFormat() uint32 {
 	if hasLostStore(p.plan.Topology) {
 		return LostStorePlanFormatVersion
 	}
+	isLost := func(storeID uint64) bool { return slices.Contains(p.plan.Topology.LostStoreIds, storeID) }
 	for _, node := range p.nodes {
-		if !node.isServing() {
+		if node.status.IsStoppedByFence() || node.status.GetIsFenced() || !node.isServing() && slices.ContainsFunc(node.descriptor.FormerStoreIds, isLost) {
 			return p.plan.FormatVersion
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPlanner_KeepsTheLostStoreFormatUntilEveryNodeServes(t *testing.T) {
+func TestPlanner_KeepsTheLostStoreFormatUntilEveryLostNodeServes(t *testing.T) {
 	m := newModel(t, 5, 1, 5)
 	planner := m.startPlanner()
 	runRound := func() uint32 {
@@ -21,7 +21,8 @@ func TestPlanner_KeepsTheLostStoreFormatUntilEveryNodeServes(t *testing.T) {
 	m.plan.Topology.LostStoreIds = []uint64{m.nodes[5].descriptor.StoreId}
 	require.EqualValues(t, LostStorePlanFormatVersion, runRound(), "an earlier release has stored a fence")
 	m.plan.Topology.LostStoreIds = []uint64{1000}
+	FindNode(m.plan.Topology, 5).FormerStoreIds = []uint64{1000}
 	require.EqualValues(t, LostStorePlanFormatVersion, runRound(), "the node has an unlisted store that may be fenced")
-	m.nodes[5].isDown = false
-	require.EqualValues(t, BasePlanFormatVersion, runRound())
+	m.nodes[4].isDown, m.nodes[5].isDown = true, false
+	require.EqualValues(t, BasePlanFormatVersion, runRound(), "a node that was not lost is down")
 }
