@@ -54,7 +54,7 @@ func (n *Node) openFencedStore(identity *nodev1.Identity, problem string) *fence
 		n.config.Logger.Warn("cannot read the former nodes of the fenced store", "error", err)
 	}
 	var s *store
-	err := n.directory.checkSubdirectories()
+	err := n.directory.checkSubdirectories(identity)
 	if err == nil {
 		s, err = openStore(n, identity)
 	}

@@ -182,7 +182,7 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	if topology.FencesStore(identity.NodeId, identity.StoreId) {
 		return fmt.Errorf("%w: %w", topology.CheckStoreIsCurrent(identity.NodeId, identity.StoreId), disk.ErrCorrupt)
 	}
-	if err := n.directory.checkSubdirectories(); err != nil {
+	if err := n.directory.checkSubdirectories(identity); err != nil {
 		return err
 	}
 	if err := n.directory.updateCopies(); err != nil {
@@ -193,6 +193,9 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 		return err
 	}
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_ACTIVE, identity: identity, store: s})
+	if err := n.directory.addStoreLabels(identity); err != nil {
+		s.fail(err)
+	}
 	select {
 	case <-ctx.Done():
 		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STOPPING, identity: identity, store: s})

@@ -19,16 +19,15 @@ func isStoreLabel(name string) bool { return strings.HasPrefix(name, storeLabelP
 // errEmptySubdirectory is damage that a later start may not find, because a volume was not mounted yet.
 var errEmptySubdirectory = fmt.Errorf("the store's own directory is missing or empty: %w", disk.ErrCorrupt)
 
-// checkSubdirectories precedes any change of a store, so that half of one stays intact. It then adds the missing labels.
-func (d directory) checkSubdirectories() error {
-	identity := &nodev1.Identity{}
-	if err := d.readMessage(identityName, identity); err != nil {
-		return err
-	}
-	label := fmt.Sprintf("%s%016x", storeLabelPrefix, identity.StoreId)
+func formatStoreLabel(identity *nodev1.Identity) string {
+	return fmt.Sprintf("%s%016x", storeLabelPrefix, identity.StoreId)
+}
+
+// checkSubdirectories precedes any change of a store, so that half of one stays intact.
+func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
+	label := formatStoreLabel(identity)
 	// A crash can leave the label with a temporary suffix.
 	isOtherLabel := func(name string) bool { return isStoreLabel(name) && !strings.HasPrefix(name, label) }
-	var missingPaths []string
 	for _, subdirectory := range []string{LogName, TablesName} {
 		names, err := d.listSubdirectory(subdirectory)
 		if err != nil {
@@ -38,15 +37,22 @@ func (d directory) checkSubdirectories() error {
 		if index := slices.IndexFunc(names, isOtherLabel); index >= 0 {
 			return fmt.Errorf("%s belongs to %s, expected %s: %w", path, names[index], label, errEmptySubdirectory)
 		}
-		if !slices.Contains(names, label) {
-			missingPaths = append(missingPaths, d.fs.PathJoin(path, label))
-		}
 		if len(slices.DeleteFunc(names, isStoreLabel)) == 0 {
 			return fmt.Errorf("%s: %w", path, errEmptySubdirectory)
 		}
 	}
-	for _, path := range missingPaths {
-		if err := disk.IgnoreFullDisk(disk.ReplaceFile(d.fs, path, nil)); err != nil {
+	return nil
+}
+
+// addStoreLabels follows the opening of the store, because a volume without a label may be another store's.
+func (d directory) addStoreLabels(identity *nodev1.Identity) error {
+	for _, subdirectory := range []string{LogName, TablesName} {
+		name := d.fs.PathJoin(subdirectory, formatStoreLabel(identity))
+		found, err := d.hasFile(name)
+		if err == nil && !found {
+			err = disk.IgnoreFullDisk(disk.ReplaceFile(d.fs, d.joinPath(name), nil))
+		}
+		if err != nil {
 			return err
 		}
 	}
