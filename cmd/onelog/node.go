@@ -42,9 +42,17 @@ interrupting a command only stops its progress output, and repeating it resumes 
 			if others := slices.DeleteFunc(config.Endpoints, func(endpoint string) bool { return slices.Contains(addresses, endpoint) }); len(others) > 0 {
 				flags.endpoints = others
 			}
-			return changeFleet(command, flags, !noWait, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return changeFleet(command, flags, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 				return admin.AddNodes(ctx, &adminv1.AddNodesRequest{ClientAddresses: addresses})
-			}, nil)
+			}, func(ctx context.Context, admin *cluster.Client) error {
+				if noWait {
+					return nil
+				}
+				if err := admin.WaitForAdoption(ctx, addresses); err != nil {
+					return err
+				}
+				return waitForMoves(command, admin)
+			})
 		},
 	}
 	drain := &cobra.Command{
@@ -72,7 +80,7 @@ interrupting a command only stops its progress output, and repeating it resumes 
 			if err != nil {
 				return err
 			}
-			return changeFleet(command, flags, false, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return changeFleet(command, flags, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 				return admin.SetNodeAddress(ctx, &adminv1.SetNodeAddressRequest{NodeId: ids[0], ClientAddress: arguments[1]})
 			}, nil)
 		},
@@ -122,20 +130,27 @@ func drainNodes(command *cobra.Command, flags *clientFlags, arguments []string, 
 		return err
 	}
 	selection := &adminv1.NodeSelection{NodeIds: ids}
-	var finish adminCall
-	if remove {
-		finish = func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.RemoveNodes(ctx, selection)
-		}
-	}
-	return changeFleet(command, flags, wait, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+	return changeFleet(command, flags, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 		return admin.DrainNodes(ctx, selection)
-	}, finish)
+	}, func(ctx context.Context, admin *cluster.Client) error {
+		if !wait {
+			return nil
+		}
+		if err := waitForMoves(command, admin); err != nil {
+			return err
+		}
+		if !remove {
+			return admin.CheckDrained(ctx, ids)
+		}
+		_, err := admin.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.RemoveNodes(ctx, selection)
+		})
+		return err
+	})
 }
 
-// changeFleet calls start, optionally waits for the moves, calls finish unless
-// it is nil, and lists the nodes.
-func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, finish adminCall) error {
+// changeFleet calls start, then finish unless it is nil, and lists the nodes.
+func changeFleet(command *cobra.Command, flags *clientFlags, start adminCall, finish func(context.Context, *cluster.Client) error) error {
 	tolerateOutputErrors(command)
 	ctx := command.Context()
 	admin, err := connectAdmin(command, flags)
@@ -146,13 +161,8 @@ func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, f
 	if _, err := admin.CallAdmin(ctx, start); err != nil {
 		return err
 	}
-	if wait {
-		if err := waitForMoves(command, admin); err != nil {
-			return fmt.Errorf("the change was accepted and continues in the cluster, but waiting for it failed: %w", err)
-		}
-	}
 	if finish != nil {
-		if _, err := admin.CallAdmin(ctx, finish); err != nil {
+		if err := finish(ctx, admin); err != nil {
 			return err
 		}
 	}
@@ -161,7 +171,7 @@ func changeFleet(command *cobra.Command, flags *clientFlags, wait bool, start, f
 
 func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
 	start, previous := time.Now(), ""
-	return admin.WaitForMoves(command.Context(), func(progress cluster.Progress) {
+	if err := admin.WaitForMoves(command.Context(), func(progress cluster.Progress) {
 		line := fmt.Sprintf("%d replicas to copy, %d shards to finish", progress.ReplicaCount, progress.ShardCount)
 		if len(progress.DownNodeIDs) > 0 {
 			line += ", waiting for unreachable nodes " + formatIDs(progress.DownNodeIDs)
@@ -170,7 +180,10 @@ func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
 			fmt.Fprintf(command.ErrOrStderr(), "%8s  %s\n", time.Since(start).Round(time.Second), line)
 		}
 		previous = line
-	})
+	}); err != nil {
+		return fmt.Errorf("the change was accepted and continues in the cluster, but waiting for it failed: %w", err)
+	}
+	return nil
 }
 
 func printNodeList(command *cobra.Command, flags *clientFlags, status *cluster.Status) error {

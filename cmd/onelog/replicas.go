@@ -26,7 +26,7 @@ number has stored it. The cluster adds or removes the replicas by itself, and st
 		if err != nil {
 			return fmt.Errorf("replica count %q is not an unsigned 32-bit integer", arguments[0])
 		}
-		return changeFleet(command, flags, false, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return changeFleet(command, flags, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 			return admin.SetReplicaCount(ctx, &adminv1.SetReplicaCountRequest{ReplicaCount: uint32(replicaCount)})
 		}, nil)
 	}
