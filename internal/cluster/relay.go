@@ -50,19 +50,26 @@ func (r *relayRoutes) getRelay(address string) string {
 // selectRelay returns the relay for the next poll of address, or "". After each failure it selects another node that answers directly.
 func (r *relayRoutes) selectRelay(address string) string {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	route, isIndirect := r.byAddress[address]
+	r.mutex.Unlock()
 	if !isIndirect || route.relayAddress != "" {
 		return route.relayAddress
 	}
-	candidates := slices.DeleteFunc(slices.Clone(r.node.LoadTopology().GetNodes()), func(node *nodev1.NodeDescriptor) bool {
-		_, isIndirect := r.byAddress[node.ClientAddress]
-		return isIndirect || node.Id == r.node.GetNodeID()
-	})
+	candidates := r.listRelays()
 	if len(candidates) == 0 {
 		return ""
 	}
 	return candidates[route.failureCount%len(candidates)].ClientAddress
+}
+
+// listRelays returns the other nodes that answer directly.
+func (r *relayRoutes) listRelays() []*nodev1.NodeDescriptor {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(r.node.LoadTopology().GetNodes()), func(node *nodev1.NodeDescriptor) bool {
+		_, isIndirect := r.byAddress[node.ClientAddress]
+		return isIndirect || node.Id == r.node.GetNodeID()
+	})
 }
 
 // recordPoll takes the result of a poll, and its relay if it had one.
@@ -96,7 +103,7 @@ func (c *Connections) pollWithRelay(ctx context.Context, address string, omitRep
 		polls.Go(func() {
 			isRelayed := relayAddress != ""
 			nodeStatus, err := pollStatus(ctx, c.getNodeThrough(address, relayAddress), omitReplicas && !isRelayed)
-			if isRelayed && isIsolated(nodeStatus) {
+			if isRelayed && isIsolated(nodeStatus) && !c.hasReturned(ctx, address, nodeStatus) {
 				nodeStatus, err = nil, errIsolated
 			}
 			results <- pollResult{relayAddress, nodeStatus, err}
@@ -126,6 +133,37 @@ func isIsolated(nodeStatus *nodev1.NodeStatus) bool {
 		}
 	}
 	return planner.IsServing(nodeStatus.GetNode(), nodeStatus) && hasVoter && 2*leaderlessCount > len(nodeStatus.Replicas)
+}
+
+// hasReturned reports whether a node seems isolated only because its replicas were removed, and every active relay reaches it.
+func (c *Connections) hasReturned(ctx context.Context, address string, nodeStatus *nodev1.NodeStatus) bool {
+	if !canRejoinWithout(c.relays.node.GetNodeID(), c.relays.node.LoadTopology(), nodeStatus) {
+		return false
+	}
+	relays := slices.DeleteFunc(c.relays.listRelays(), func(node *nodev1.NodeDescriptor) bool { return node.State != nodev1.NodeDescriptor_STATE_ACTIVE })
+	return RunAll(len(relays), func(index int) error {
+		_, err := pollStatus(ctx, c.getNodeThrough(address, relays[index].ClientAddress), true)
+		return err
+	}) == nil
+}
+
+// canRejoinWithout reports whether a node has no placed replica, and could hold its shards again without a link to controllerID.
+// It would be replaced again if that node led most of them, and a new replica compares its log with all of fewer than three voters.
+func canRejoinWithout(controllerID uint32, topology *nodev1.Topology, nodeStatus *nodev1.NodeStatus) bool {
+	leaderlessCount := 0
+	for _, replica := range nodeStatus.Replicas {
+		if int(replica.ShardId) >= len(topology.GetShards()) {
+			return false
+		}
+		nodeIDs := topology.Shards[replica.ShardId].NodeIds
+		if len(nodeIDs) < 3 || slices.Contains(nodeIDs, nodeStatus.Node.GetId()) {
+			return false
+		}
+		if nodeIDs[0] == controllerID {
+			leaderlessCount++
+		}
+	}
+	return 2*leaderlessCount <= len(nodeStatus.Replicas)
 }
 
 // relayedConnection sends unary calls through a relay, and opens streams directly.

@@ -44,3 +44,22 @@ func TestIsIsolated_RequiresAVoterAndNoLeader(t *testing.T) {
 	require.False(t, isIsolated(newStatus(nodev1.NodeStatus_STATE_DAMAGED, newReplica(false, 0))))
 	require.False(t, isIsolated(nil))
 }
+
+func TestCanRejoinWithout_RequiresRemovedReplicasWithOtherLeaders(t *testing.T) {
+	const controllerID, returnedID = 1, 4
+	topology := &nodev1.Topology{Shards: []*nodev1.Placement{
+		{NodeIds: []uint32{controllerID, 2, 3}}, {NodeIds: []uint32{2, controllerID, 3}}, {NodeIds: []uint32{2, 3, returnedID}}, {NodeIds: []uint32{2, controllerID}},
+	}}
+	canRejoin := func(shardIDs ...uint32) bool {
+		nodeStatus := &nodev1.NodeStatus{Node: &nodev1.NodeDescriptor{Id: returnedID}}
+		for _, shardID := range shardIDs {
+			nodeStatus.Replicas = append(nodeStatus.Replicas, &nodev1.ReplicaStatus{ShardId: shardID})
+		}
+		return canRejoinWithout(controllerID, topology, nodeStatus)
+	}
+	require.True(t, canRejoin(0, 1))
+	require.False(t, canRejoin(0), "the controller leads most shards")
+	require.False(t, canRejoin(1, 2), "a replica is placed")
+	require.False(t, canRejoin(1, 3), "a comparison needs the controller")
+	require.False(t, canRejoin(1, 4), "the topology lacks a shard")
+}

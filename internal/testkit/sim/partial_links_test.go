@@ -10,6 +10,8 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 func TestPreferredLeader_ThatReachesOnlyItsSuccessorGetsNoTransfer(t *testing.T) {
@@ -73,4 +75,43 @@ func TestNode_ThatReachesOnlyOneFollowerIsReplaced(t *testing.T) {
 			return err
 		})
 	})
+}
+
+func TestDeadNode_ReturnsOnceOnlyItsLinkToTheControllerIsCut(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicaCount), func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount, options.replacementDelay = 6, replicaCount, 5*time.Second
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				// The comparison of a removed metadata replica would cause the election of another controller.
+				returned := s.nodes[slices.IndexFunc(s.nodes, func(machine *simNode) bool {
+					return findReplica(machine.requireStatus(), keyspace.MetadataShard) == nil
+				})]
+				others := s.getOtherNodes(returned)
+				returned.crashProcess(simdisk.ProcessCrash)
+				s.waitUntil(recoveryTimeout, "all replicas on the other nodes", func() error {
+					_, err := s.surveyHealthyNodes(others)
+					return err
+				})
+				time.Sleep(10 * time.Second) // The preferred leaders take over.
+				controller := s.monitor.findLatestLeader(keyspace.MetadataShard)
+				s.fabric.Partition(getHosts(returned), getHosts(controller, s.getOtherNodes(returned, controller)[0]))
+				returned.startProcess()
+				time.Sleep(rejoinLimit)
+				require.Equal(s.t, nodev1.NodeDescriptor_STATE_DEAD, planner.FindNode(controller.getProcess().node.Load().LoadTopology(), returned.id).State)
+
+				s.fabric.Heal()
+				s.fabric.Partition(getHosts(returned), getHosts(controller))
+				s.waitUntil(rejoinLimit, "a new voter on "+returned.host, func() error {
+					for _, replica := range returned.requireStatus().Replicas {
+						if member := planner.FindMember(replica.Membership, returned.id); replica.ShardId != keyspace.MetadataShard && replica.ReplicaId > uint64(replicaCount) && !member.GetLearner() {
+							return nil
+						}
+					}
+					return fmt.Errorf("it has %v", returned.requireStatus().Replicas)
+				})
+			})
+		})
+	}
 }
