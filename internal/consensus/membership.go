@@ -165,6 +165,15 @@ func (g *Group) isCurrent(m *member) bool {
 	return m.link == nil || (m.isLive() && m.Match > 0 && m.Match+maxLagEntries >= g.hardState.Commit)
 }
 
+// takesWrites reports whether a member needs no snapshot, and has space if the shard has. Its lag may be small in either case.
+func (g *Group) takesWrites(m *member) bool {
+	if m.link == nil {
+		return true
+	}
+	isLowMinority := g.space.hasLowMember && !g.space.lacksSpace && m.link.GetFlags()&transport.FlagLowOnSpace != 0
+	return m.Match >= g.log.truncatedIndex && !m.exclusion.isActive && !isLowMinority
+}
+
 func buildConfState(membership *nodev1.Membership) *raftpb.ConfState {
 	state := raftpb.EnsureConfState(nil)
 	for _, descriptor := range membership.Members {
@@ -254,8 +263,10 @@ func (g *Group) buildRemoval(next *nodev1.Membership, index, replicaCount int) (
 	default:
 		change.Type, removed.NodeId = raftpb.ConfChangeUpdateNode.Enum(), nodev1.PlaceholderNodeID
 	}
-	if !hasMajority(remaining, func(voter *member) bool { return voter.id != removed.ReplicaId && g.isCurrent(voter) }) {
-		return nil, errors.New("the remaining voters that are live and have caught up would not be a majority")
+	if !hasMajority(remaining, func(voter *member) bool {
+		return voter.id != removed.ReplicaId && g.isCurrent(voter) && g.takesWrites(voter)
+	}) {
+		return nil, errors.New("the remaining voters that are live, have disk space and have caught up would not be a majority")
 	}
 	return change, nil
 }

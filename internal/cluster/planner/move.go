@@ -96,18 +96,25 @@ func (p *Planner) findSurplusVoter(id uint32) uint32 {
 		return 0
 	}
 	isAvailable := !slices.ContainsFunc(remaining, func(nodeID uint32) bool { return !p.nodes[nodeID].isActive() })
-	var runningID uint32
+	var runningIDs []uint32
 	for _, member := range shard.membership.GetMembers() {
 		switch {
 		case member.Learner || member.IsPlaceholder() || slices.Contains(desired, member.NodeId) || slices.Contains(published, member.NodeId):
 		case !p.nodes[member.NodeId].isServing():
 			// The leader removes no running voter that its majority needs because of this one.
 			return member.NodeId
-		case isAvailable && (runningID == 0 || runningID == shard.leaderID):
-			runningID = member.NodeId
+		case isAvailable:
+			runningIDs = append(runningIDs, member.NodeId)
 		}
 	}
-	return runningID
+	if len(runningIDs) == 0 {
+		return 0
+	}
+	if len(runningIDs) > 1 {
+		runningIDs = slices.DeleteFunc(runningIDs, func(nodeID uint32) bool { return nodeID == shard.leaderID })
+	}
+	// The leader may need one of them until another, which takes no writes, has left.
+	return runningIDs[shard.failureCount%len(runningIDs)]
 }
 
 // getRemainingNodes returns the placement that must have its voters before a surplus one leaves.

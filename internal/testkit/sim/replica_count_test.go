@@ -3,11 +3,13 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
@@ -36,6 +38,58 @@ func TestReplicaCount_ThatRisesDuringAReductionToOneIsReached(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				s.startNodes()
 				s.waitForVoters(controller, 3)
+			})
+		})
+	}
+}
+
+func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
+	fillDisks := func(_ *simulation, machines []*simNode) {
+		// A node first frees its log.
+		for range 3 {
+			for _, machine := range machines {
+				machine.fillDisk(16 << 10)
+			}
+			time.Sleep(time.Second)
+		}
+	}
+	for name, test := range map[string]struct {
+		inject func(*simulation, []*simNode)
+		// keptCount of the two faulty nodes are in the new placement.
+		keptCount, expectedVoterCount int
+	}{
+		"full_disks":       {fillDisks, 2, 5},
+		"full_disk_leaves": {fillDisks, 1, 3},
+		"pending_snapshots": {func(s *simulation, machines []*simNode) {
+			s.isolateNodes(machines...)
+			for range 100 {
+				s.applyRequest(newPut(s.getKey(testedShard, "large"), string(make([]byte, 32<<10))))
+			}
+			for _, machine := range machines {
+				machine.stallDisk(rejoinLimit, isStagedFile)
+			}
+			s.healNetwork()
+		}, 2, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.shardCount = 1
+			runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+				s.stopWorkload()
+				topology := s.waitUntilBalanced().topology.CloneVT()
+				topology.ReplicaCount = 3
+				keptIDs := placement.Rebalance(topology)[testedShard].NodeIds
+				kept := slices.DeleteFunc(slices.Clone(followers), func(machine *simNode) bool { return !slices.Contains(keptIDs, machine.id) })
+				leaving := s.getOtherNodes(leader, kept[0], kept[1])
+				test.inject(s, slices.Concat(kept[:test.keptCount], leaving[test.keptCount:]))
+				time.Sleep(3 * time.Second)
+				s.setReplicaCount(3)
+				time.Sleep(10 * time.Second)
+				require.NoError(s.t, s.writeToAllShards())
+				require.Len(s.t, findReplica(leader.requireStatus(), testedShard).Membership.Members, test.expectedVoterCount)
+				s.healAll()
+				s.waitForVoters(leader, 3)
+				s.setReplicaCount(5)
 			})
 		})
 	}
