@@ -298,6 +298,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
 	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
 	for _, replica := range reported.Replicas {
+		node.Ready = node.Ready && !replica.IsLagging
 		if replica.Throttled {
 			node.ThrottledShards = append(node.ThrottledShards, replica.ShardId)
 		}
@@ -330,7 +331,7 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 		}
 		shard.Voters = append(shard.Voters, member.NodeId)
 		// A replica stays caught up when it is cut off from a leader that the others have.
-		if replica := report.FindReplica(member); replica.GetCaughtUp() && (replica.LeaderNodeId != 0 || !report.HasConfirmedLeader()) {
+		if replica := report.FindReplica(member); replica.GetCaughtUp() && !replica.IsLagging && (replica.LeaderNodeId != 0 || !report.HasConfirmedLeader()) {
 			shard.LiveVoterCount++
 		}
 	}

@@ -176,7 +176,7 @@ func (g *Group) HandlePeerChange(link Link, up bool) {
 		g.scheduleCampaign()
 	case g.leader != nil && peer != nil:
 		// Messages may be lost, and the follower may have restarted.
-		peer.commitIndex, peer.fitTicks = 0, 0
+		peer.commitIndex, peer.fitTicks, peer.rejoinIndex = 0, 0, g.hardState.Commit
 		if peer.State == tracker.StateReplicate {
 			peer.BecomeProbe()
 		}

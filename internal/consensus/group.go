@@ -103,6 +103,8 @@ type Group struct {
 	// leader confirmed after this replica was created.
 	caughtUp  bool
 	isDamaged bool
+	// requiredIndex is the committed index that the latest heartbeat has named for IsLagging.
+	requiredIndex uint64
 	// leader is nil unless role is StateLeader.
 	leader   *leadership
 	election electionTimer
@@ -184,6 +186,9 @@ func (g *Group) HasLeader() bool { return g.leaderID != 0 }
 // IsServing reports whether the replica is a voter that has caught up.
 func (g *Group) IsServing() bool { return g.active && g.caughtUp && g.isVoter() }
 
+// IsLagging reports whether the replica needs a snapshot, or lacks entries from a disconnection. Only health reports read it.
+func (g *Group) IsLagging() bool { return g.leader == nil && g.log.lastIndex < g.requiredIndex }
+
 // GetShard returns the shard ID.
 func (g *Group) GetShard() uint32 { return g.shard }
 
@@ -246,7 +251,7 @@ func (g *Group) GetStatus() *nodev1.ReplicaStatus {
 	status := &nodev1.ReplicaStatus{
 		ShardId: g.shard, ReplicaId: g.id, IsLeader: g.IsReadyLeader(), LeaderNodeId: g.GetLeaderNodeID(),
 		Term: g.term, LastIndex: g.log.lastIndex, LastTerm: g.log.getTerm(g.log.lastIndex), AppliedIndex: g.appliedIndex, CaughtUp: g.active && g.caughtUp,
-		Membership: g.membership,
+		Membership: g.membership, IsLagging: g.IsLagging(),
 	}
 	status.WaitReason, status.Divergence = g.describeComparison(), g.describeDivergence()
 	for index := range g.members {

@@ -115,6 +115,9 @@ func (g *Group) handleLeaderMessage(sender *member, m *wire.Message) {
 	if m.Term >= g.term {
 		g.election.silentAudits = 0
 	}
+	if m.Kind == kindHeartbeat && m.Term >= g.term {
+		g.requiredIndex = m.Index
+	}
 	if m.Kind == kindHeartbeat && m.Term >= g.term && m.Commit > g.log.lastIndex {
 		// A heartbeat's commit index is at most what this replica acknowledged.
 		g.host.ReportDamage(fmt.Errorf("old disk: shard %d acknowledged index %d, but its log ends at %d", g.shard, m.Commit, g.log.lastIndex))

@@ -18,6 +18,8 @@ type progress struct {
 	tracker.Progress
 	// commitIndex is the follower's, as last reported. 0 asks for a heartbeat.
 	commitIndex uint64
+	// rejoinIndex is the leader's commit index at the last change of the connection.
+	rejoinIndex uint64
 	// sentRound is the last round of confirmation that a stream has carried.
 	sentRound, confirmedRound uint64
 	// advanced is set if Match grew since the last tick.
@@ -184,7 +186,9 @@ func (g *Group) broadcastHeartbeat() {
 	}
 	for index := range g.members {
 		if to := &g.members[index]; to.link != nil {
-			g.sendMessage(to.link, wire.Message{Kind: kindHeartbeat, To: to.id, Term: g.term, Commit: min(to.Match, g.hardState.Commit)})
+			g.sendMessage(to.link, wire.Message{
+				Kind: kindHeartbeat, To: to.id, Term: g.term, Commit: min(to.Match, g.hardState.Commit), Index: max(to.rejoinIndex, g.log.truncatedIndex),
+			})
 		}
 	}
 }

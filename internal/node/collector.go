@@ -34,7 +34,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sink.sendProblem(true)
 		return
 	}
-	sink.sendReadiness(status.Ready)
+	sink.sendReadiness(status.Ready && !c.node.IsLagging())
 	sink.sendNodeGauges(status, &c.node.config)
 	sink.sendGauge("cluster_shards", "Shards of the cluster, including the metadata group.", uint64(len(c.node.LoadTopology().GetShards())))
 	sink.sendReplicaGauges(status)

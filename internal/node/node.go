@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -249,6 +250,12 @@ func (n *Node) DescribeEmptyNode() *onelogv1.Routing {
 func (n *Node) IsReady() bool {
 	current := n.phase.Load()
 	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && current.store.health.fault.Load() == nil && n.LoadRoutingTopology() != nil
+}
+
+// IsLagging reports whether a replica has fallen behind since it caught up. The node then serves, but completes no majority.
+func (n *Node) IsLagging() bool {
+	s := n.phase.Load().store
+	return s != nil && slices.ContainsFunc(s.workers, func(w *worker) bool { return w.isLagging.Load() })
 }
 
 // HasClusterTime reports whether GetClusterTime returns more than the node's own wall clock.

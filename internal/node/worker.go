@@ -71,6 +71,8 @@ type worker struct {
 	ledDataShardCount      atomic.Uint32
 	// lacksMajority is set if a voter follows a leader, but is not connected to a majority that could elect it.
 	lacksMajority atomic.Bool
+	// isLagging is set if the replica of an expected shard lags.
+	isLagging atomic.Bool
 	// stopped is closed when the worker's goroutine has ended.
 	stopped chan struct{}
 
@@ -204,6 +206,7 @@ func (w *worker) run() {
 			if isIdle, tickTime = !w.handleTick(), now+consensus.TickInterval; isIdle {
 				tickTime = now + idleInterval
 			}
+			w.isLagging.Store(slices.ContainsFunc(w.expectedShards, func(shard uint32) bool { return w.shards[shard] != nil && w.shards[shard].IsLagging() }))
 		} else if isIdle && w.hadInput {
 			isIdle, tickTime = false, now+consensus.TickInterval
 		}

@@ -38,6 +38,7 @@ func (echoNode) HasClusterTime() bool                { return true }
 func (echoNode) GetClusterTime() uint64              { return uint64(time.Now().UnixMilli()) }
 func (n echoNode) SelectLoop() *eventloop.Loop       { return n.loop }
 func (echoNode) IsReady() bool                       { return true }
+func (echoNode) IsLagging() bool                     { return false }
 func (echoNode) CountRefusal(onelogv1.RefusalReason) {}
 
 // BenchmarkSubmit sends increments over TCP. With -cpu 1, ns/op is the CPU time

@@ -29,7 +29,7 @@ func (h healthService) getStatus(service string) healthv1.HealthCheckResponse_Se
 	switch {
 	case service != "" && service != onelogv1.KV_ServiceDesc.ServiceName:
 		return healthv1.HealthCheckResponse_SERVICE_UNKNOWN
-	case h.server.config.Node.IsReady():
+	case h.server.config.Node.IsReady() && !h.server.config.Node.IsLagging():
 		return healthv1.HealthCheckResponse_SERVING
 	default:
 		return healthv1.HealthCheckResponse_NOT_SERVING

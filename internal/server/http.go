@@ -79,7 +79,7 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...st
 }
 
 func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	if !s.config.Node.IsReady() {
+	if !s.config.Node.IsReady() || s.config.Node.IsLagging() {
 		writeJSON(w, http.StatusServiceUnavailable, jsonapi.Error{Code: "unavailable", Message: "node has not joined, has not caught up, or is stopping"})
 		return
 	}

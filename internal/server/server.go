@@ -41,6 +41,7 @@ type Node interface {
 	GetClusterTime() uint64
 	HasClusterTime() bool
 	IsReady() bool
+	IsLagging() bool
 	SelectLoop() *eventloop.Loop
 	CountRefusal(reason onelogv1.RefusalReason)
 }

@@ -135,6 +135,9 @@ func (n *Node) CountRefusal(reason onelogv1.RefusalReason) { n.RefusalCounts[rea
 // IsReady implements server.Node.
 func (n *Node) IsReady() bool { return n.ClockError.Load() == 0 }
 
+// IsLagging implements server.Node.
+func (n *Node) IsLagging() bool { return false }
+
 // SelectLoop implements server.Node.
 func (n *Node) SelectLoop() *eventloop.Loop { return n.loop }
 

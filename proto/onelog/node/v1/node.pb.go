@@ -2000,6 +2000,8 @@ type ReplicaStatus struct {
 	LastTerm uint64 `protobuf:"varint,21,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The nodes of the learners to which this replica has no peer connection.
 	DisconnectedLearnerNodeIds []uint32 `protobuf:"varint,22,rep,packed,name=disconnected_learner_node_ids,json=disconnectedLearnerNodeIds,proto3" json:"disconnected_learner_node_ids,omitempty"`
+	// The log lacks entries that its leader has truncated, or had committed when it last connected to this replica.
+	IsLagging bool `protobuf:"varint,23,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
 	// Why the replica does not vote yet: its disk may be old, and too few voters answer.
 	WaitReason string `protobuf:"bytes,25,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	// Why the replica has stopped: the shard's replicas have committed different entries.
@@ -2199,6 +2201,13 @@ func (x *ReplicaStatus) GetDisconnectedLearnerNodeIds() []uint32 {
 		return x.DisconnectedLearnerNodeIds
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetIsLagging() bool {
+	if x != nil {
+		return x.IsLagging
+	}
+	return false
 }
 
 func (x *ReplicaStatus) GetWaitReason() string {
@@ -4213,7 +4222,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
 	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeId\"\xd3\b\n" +
+	" \x01(\rR\fprobedNodeId\"\xf2\b\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4243,7 +4252,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x16is_changing_membership\x18\x13 \x01(\bR\x14isChangingMembership\x12\"\n" +
 	"\rtime_ahead_ms\x18\x14 \x01(\x04R\vtimeAheadMs\x12\x1b\n" +
 	"\tlast_term\x18\x15 \x01(\x04R\blastTerm\x12A\n" +
-	"\x1ddisconnected_learner_node_ids\x18\x16 \x03(\rR\x1adisconnectedLearnerNodeIds\x12\x1f\n" +
+	"\x1ddisconnected_learner_node_ids\x18\x16 \x03(\rR\x1adisconnectedLearnerNodeIds\x12\x1d\n" +
+	"\n" +
+	"is_lagging\x18\x17 \x01(\bR\tisLagging\x12\x1f\n" +
 	"\vwait_reason\x18\x19 \x01(\tR\n" +
 	"waitReason\x12\x1e\n" +
 	"\n" +

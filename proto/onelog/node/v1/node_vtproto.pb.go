@@ -633,6 +633,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.IsChangingMembership = m.IsChangingMembership
 	r.TimeAheadMs = m.TimeAheadMs
 	r.LastTerm = m.LastTerm
+	r.IsLagging = m.IsLagging
 	r.WaitReason = m.WaitReason
 	r.Divergence = m.Divergence
 	r.Damage = m.Damage
@@ -2232,6 +2233,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsLagging != that.IsLagging {
+		return false
 	}
 	if this.WaitReason != that.WaitReason {
 		return false
@@ -4781,6 +4785,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.IsLagging {
+		i--
+		if m.IsLagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.DisconnectedLearnerNodeIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DisconnectedLearnerNodeIds {
@@ -7313,6 +7329,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsLagging {
+		n += 3
 	}
 	l = len(m.WaitReason)
 	if l > 0 {
@@ -12486,6 +12505,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisconnectedLearnerNodeIds", wireType)
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLagging = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitReason", wireType)
@@ -21272,6 +21311,26 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisconnectedLearnerNodeIds", wireType)
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLagging = bool(v != 0)
 		case 25:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitReason", wireType)
