@@ -100,8 +100,11 @@ func (g *Group) tickPreferredMembers() (isAnyLive bool) {
 		}
 		isAnyLive = true
 		if other.throttled {
-			// The delay is proportional, because a busy node is throttled briefly at many flushes.
-			other.fitTicks = max(other.fitTicks-2, -2*throttledTicks)
+			// The delay is proportional, because a busy node is throttled briefly at many flushes. A tick in which
+			// this node is throttled too does not count, or a load that throttles all replicas would prevent the return.
+			if g.leader.transfer.throttledTicks == 0 {
+				other.fitTicks = max(other.fitTicks-2, -2*throttledTicks)
+			}
 			continue
 		}
 		if other.fitTicks++; !g.canLead(other, g.hardState.Commit) || other.link.GetFlags()&transport.FlagReady == 0 {

@@ -34,3 +34,16 @@ func TestPreferredMember_WaitsInProportionToItsThrottling(t *testing.T) {
 		require.Equal(t, duration+expectedDelay+normalTicks, countTicksUntilTransfer(t, func(tick int) bool { return tick <= duration }))
 	}
 }
+
+func TestPreferredMember_LeadsAgainIfTheLeaderIsThrottledAsOften(t *testing.T) {
+	g, leader := newLedGroup(t)
+	preferred := leader.findMemberOnNode(2)
+	preferred.link = readyLink{preferred.link}
+	leader.SetPreferredNode(2, false)
+	for tick := 0; !leader.IsTransferring(); tick++ {
+		require.Less(t, tick, 4*stableTicks, "no transfer")
+		preferred.throttled, g.hosts[1].isThrottled = tick%2 == 0, tick%2 == 0
+		leader.tickTransfer()
+	}
+	require.False(t, preferred.throttled)
+}
