@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -62,12 +63,14 @@ func TestHealth_FailsWhileAReconnectedVoterLags(t *testing.T) {
 func TestDrain_FailsUntilADeadNodeIsAddedAgain(t *testing.T) {
 	options := newOptions()
 	options.nodeCount, options.shardCount, options.replacementDelay = 6, 1, 2*time.Second
-	runScenario(t, options, func(s *simulation, drained *simNode, others []*simNode) {
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
 		s.stopWorkload()
-		var spare *simNode
-		for _, machine := range others {
-			if findReplica(machine.requireStatus(), testedShard) == nil {
+		var spare, drained *simNode
+		for _, machine := range s.nodes {
+			if status := machine.requireStatus(); findReplica(status, testedShard) == nil {
 				spare = machine
+			} else if findReplica(status, keyspace.MetadataShard) == nil {
+				drained = machine
 			}
 		}
 		spare.reserveDamage()
