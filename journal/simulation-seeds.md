@@ -140,5 +140,5 @@ A membership does not say when a placeholder was made, and an error there would 
 
 All checks follow as before, so a write that `trust-disks` loses fails the seed. The record lasts for the whole run, so it would not reveal a node that keeps reporting a torn frame after it has caught up.
 
-Seed 401088 replays at `1f4478e`, and the later seed 604400 at `504bdeb`. Both pass there with this operator. All four seeds are in `fixedSeeds`. `TestTornFrames_BesideALostStoreNeedAnOperatorOnlyIfTwoVotersHaveThem` builds the state, and
+Seed 401088 replays at `1f4478e`, and the later seeds 604400 and 610621 at `504bdeb`. They pass there with this operator. All five seeds are in `fixedSeeds`. `TestTornFrames_BesideALostStoreNeedAnOperatorOnlyIfTwoVotersHaveThem` builds the state, and
 `TestDocumentedWait_RequiresThatTheSimulationHasTornTheFrames` shows that the nodes' report alone is not enough.

@@ -112,6 +112,9 @@ func (r *reconciler) runRounds(ctx context.Context) {
 				if awaitedCount--; awaitedCount == 0 {
 					update = time.After(0)
 				}
+			} else if update == nil && planner.NeedsRebuild(poll.Status) {
+				// By the next round, the node may run with its intact store again, which this answer would replace.
+				update = time.After(0)
 			}
 		case <-update:
 			update = nil

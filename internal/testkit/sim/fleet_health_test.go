@@ -96,3 +96,35 @@ func TestDrain_FailsUntilADeadNodeIsAddedAgain(t *testing.T) {
 		}))
 	})
 }
+
+// The partitions end at different times between two polls of the idle controller, so that one delays an answer.
+func TestAdoption_UsesNoAnswerFromBeforeTheStoreReturned(t *testing.T) {
+	for delay := time.Duration(0); delay < 3*time.Second; delay += time.Second {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+				s.stopWorkload()
+				controller := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
+				time.Sleep(10*time.Second + delay)
+				unmounted := s.getOtherNodes(leader, controller)[0]
+				unmounted.reserveDamage()
+				getVersion := func() uint64 { return controller.getProcess().node.Load().LoadTopology().Version }
+				// A poll over an open connection would fail instead of waiting.
+				unmounted.crashProcess(simdisk.ProcessCrash)
+				time.Sleep(pollInterval / 10)
+				version, original := getVersion(), unmounted.exchangeDisk(simdisk.New(1))
+				s.isolateNodes(unmounted)
+				unmounted.startProcess()
+				time.Sleep(2 * time.Second)
+				s.healNetwork()
+				time.Sleep(time.Second / 2)
+				unmounted.replaceDisk(original)
+				unmounted.startProcess()
+				// An adoption is right if the empty directory has just answered.
+				if time.Sleep(time.Second / 2); getVersion() == version {
+					time.Sleep(5 * time.Second)
+					require.Equal(s.t, version, getVersion())
+				}
+			})
+		})
+	}
+}

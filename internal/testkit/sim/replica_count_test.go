@@ -45,8 +45,8 @@ func TestReplicaCount_ThatRisesDuringAReductionToOneIsReached(t *testing.T) {
 
 func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
 	fillDisks := func(_ *simulation, machines []*simNode) {
-		// A node first frees its log.
-		for range 3 {
+		// A node first frees its log, in several steps.
+		for range 10 {
 			for _, machine := range machines {
 				machine.fillDisk(16 << 10)
 			}
