@@ -16,7 +16,7 @@ A replica whose state is readable, and whose log is not, also loads from its own
 
 - An installation or a salvage durably removes the shard's position before it changes the tables. So a position never describes another replica's tables, and a crash between the tables and the log shows as another ID, or as L above the commit index C. The source refuses both.
 - A shard with lost ranges has no position, because the unreadable state lists them.
-- The file has the log's boot number, so a run of an earlier release invalidates it.
+- The file has the log's [boot ID](interrupted-start-positions.md), so a run of an earlier release invalidates it.
 - A flush and a repair store the commit index first, so the tables are between L and C. The entries from L to C then give every key that they change, and the tables give the others. The gaps stay as they are.
 - The repair asks only for the replica IDs in a loaded source's membership, and checks C and its term against that state's term starts.
 - A page below that state's index gets the missing entries from a log that has the state's entry. A page above it counts only if the target's own log has committed C, so the target applies those entries before it serves. That is the condition of the merge's proof.
@@ -26,6 +26,6 @@ Only the tables of flushes record their index, and a compaction drops it.
 
 **What remains.** A source needs a position and its committed entries. One whose state was already unreadable under an earlier release has no position. A gap with the state key starts at the shard's first key, so it overlaps other gaps more often than a later block does.
 
-**Cost.** Two syncs at a start and per compaction, and up to four per installation. None is on the path of a commit.
+**Cost.** Three syncs per compaction, and up to six per start or installation. None is on the path of a commit.
 
 **Tests.** `TestUnloadedReplicas_AreSourcesOfARepair`, `TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther`, `TestPositions_DescribeOnlyCompleteTablesOfTheirReplica` and `TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies`, with six mutations. The check's script passes on real processes.

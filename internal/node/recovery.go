@@ -22,7 +22,7 @@ import (
 // log that is ahead of the engine means that tables were lost.
 func (s *store) recoverReplicas() error {
 	logs, flushedIndexes := s.log.GetShards(), map[uint32]uint64{}
-	s.engine.LoadPositions(s.log.GetPosition().BootNumber)
+	s.engine.LoadPositions(s.log.GetPosition().BootID)
 	for shard := range s.shardCount + 1 {
 		applied, err := s.engine.LoadState(keyspace.GetSpan(shard, s.shardCount))
 		stored, hasLog := logs[shard]

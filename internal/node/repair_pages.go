@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
@@ -19,20 +20,24 @@ import (
 // repairPageSize is exceeded by at most one record.
 const repairPageSize = 1 << 20
 
-// readRepairPage serves a replica that is not loaded if the request has allows_damage, and otherwise a loaded one.
+// readRepairPage also serves a replica that is behind the request, or not loaded, if the request has allows_damage.
 func (s *store) readRepairPage(ctx context.Context, request *nodev1.ReplicaRequest) (page *nodev1.RepairPage, err error) {
-	readPage := s.readUnloadedPage
+	if err := s.checkShard(request.ShardId); err != nil {
+		return nil, err
+	}
 	if !request.Repair.GetAllowsDamage() {
 		if err := s.waitUntilApplied(ctx, request); err != nil {
 			return nil, err
 		}
-		readPage = s.readLoadedPage
 	}
 	if err := s.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.snapshots.sendSlots.Release(1)
-	if page, err = readPage(ctx, request); err != nil {
+	if page, err = s.readLoadedPage(ctx, request); errors.Is(err, consensus.ErrRefused) && request.Repair.GetAllowsDamage() {
+		page, err = s.readUnloadedPage(ctx, request)
+	}
+	if err != nil {
 		return nil, err
 	}
 	page.Checksum, err = snapshot.ComputePageChecksum(page)
@@ -72,7 +77,7 @@ func (r *repair) fetchPages(ctx context.Context, sources []*nodev1.Member, posit
 
 func isEmptyPage(page *nodev1.RepairPage) bool { return !page.IsLast && len(page.Entries) == 0 }
 
-// mergePages takes the pages of loaded replicas. If those decide no key, it adds the replicas that are not loaded.
+// mergePages takes the pages of loaded replicas. If those decide no key, it adds the replicas that are behind or not loaded.
 func (r *repair) mergePages(ctx context.Context, pages []*nodev1.RepairPage, position []byte) *nodev1.RepairPage {
 	if merged := snapshot.MergePages(pages, position); !isEmptyPage(merged) || len(pages) == 0 {
 		return merged

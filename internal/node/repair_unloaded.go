@@ -81,7 +81,7 @@ func advancePage(ctx context.Context, page *nodev1.RepairPage, position []byte, 
 	return nil
 }
 
-// fetchUnloadedPages returns pages of the members of a loaded source's state. Each is at that
+// fetchUnloadedPages returns pages of all members of a source's state, including loaded ones that are behind. Each is at that
 // state's index, or at a later one that the target applies before it serves.
 func (r *repair) fetchUnloadedPages(ctx context.Context, state *nodev1.AppliedState, position []byte) []*nodev1.RepairPage {
 	pages := r.fetchPages(ctx, state.GetMembership().GetMembers(), &nodev1.Repair{LastKey: position, AllowsDamage: true})
@@ -96,8 +96,7 @@ func (r *repair) fetchUnloadedPages(ctx context.Context, state *nodev1.AppliedSt
 
 func (r *repair) canUseUnloadedPage(page, state *nodev1.AppliedState) bool {
 	switch {
-	// An earlier release answers for a loaded replica.
-	case page.Membership != nil || consensus.ContradictsHistory(state, page.Index, page.Term):
+	case consensus.ContradictsHistory(state, page.Index, page.Term):
 		return false
 	case page.Index <= state.Index:
 		return page.Term <= state.Term

@@ -171,6 +171,11 @@ func (s *store) openFiles() (err error) {
 	logOptions.SyncedPosition = s.config.Marker.GetPosition()
 	logOptions.OnBoot = func(boots []logstore.Position) error {
 		s.config.Marker.PrepareBoot(boots)
+		if count := len(boots); count > 1 {
+			if err := engine.RenewPositions(engineOptions, boots[count-2].BootID, boots[count-1].BootID); err != nil {
+				s.logger.Warn("cannot renew the positions of the tables", "error", err)
+			}
+		}
 		return s.renewClockLeads(boots[len(boots)-1].BootNumber)
 	}
 	logOptions.OnSync = func(duration time.Duration, payloadBytes int) {

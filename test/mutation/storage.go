@@ -138,7 +138,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "position_outlives_an_earlier_release",
-		replacements: []replacement{{"internal/storage/engine/positions.go", "decoder.ReadUvarint() == bootNumber-1", "decoder.ReadUvarint() < bootNumber"}},
+		replacements: []replacement{{"internal/storage/engine/positions.go", "binary.LittleEndian.Uint64(stored) != bootID", "false"}},
 		tests:        []testName{{"internal/storage/engine", "TestPositions_DescribeOnlyCompleteTablesOfTheirReplica"}},
 	},
 	{
@@ -150,6 +150,11 @@ var storageMutations = []mutation{
 		name:         "outage_delays_reclaim",
 		replacements: []replacement{{"internal/storage/engine/histogram.go", "expiresAt%2 == 0", "false"}},
 		tests:        []testName{{"internal/storage/engine", "TestExpiry_AfterAnOutageReclaimsEachKindOfRecordByItsOwnClock"}},
+	},
+	{
+		name:         "lagging_replica_is_no_source",
+		replacements: []replacement{{"internal/node/repair_unloaded.go", "case consensus.ContradictsHistory", "case page.Membership != nil || consensus.ContradictsHistory"}},
+		tests:        []testName{nameSimulationTest("TestLaggingReplica_IsASourceOfARepairWithoutALeader")},
 	},
 	{
 		name:         "salvage_needs_the_state",

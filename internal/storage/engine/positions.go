@@ -30,32 +30,55 @@ type tablePosition struct{ replicaID, minIndex uint64 }
 type tablePositions struct {
 	// byShard is nil until LoadPositions.
 	byShard    map[uint32]tablePosition
-	bootNumber uint64
+	bootID     uint64
 	hasChanged bool
 	// lock serializes the writes of the file.
 	lock chan struct{}
 }
 
-// LoadPositions precedes LoadState. It takes only the positions of the boot before bootNumber,
-// because an earlier release changes the tables without them.
-func (e *Engine) LoadPositions(bootNumber uint64) {
+// The file starts with the IDs of two boots of the log. It counts only if one is the latest,
+// because an earlier release changes the tables without it.
+const bootIDSize, positionsHeaderSize = 8, 16
+
+func encodeBootIDs(previousID, bootID uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, previousID), bootID)
+}
+
+// readPositions returns the encoded positions of a boot, or nil.
+func readPositions(options *Options, bootID uint64) []byte {
+	stored, err := disk.ReadInPlace(options.FS, getPositionsPath(options))
+	if err != nil || len(stored) < positionsHeaderSize || binary.LittleEndian.Uint64(stored) != bootID && binary.LittleEndian.Uint64(stored[bootIDSize:]) != bootID {
+		return nil
+	}
+	return stored[positionsHeaderSize:]
+}
+
+// RenewPositions precedes the log's record of bootID, so that a start that ends early keeps the positions.
+// After an error they are invalid.
+func RenewPositions(options Options, previousID, bootID uint64) error {
+	positions := readPositions(&options, previousID)
+	if positions == nil {
+		return nil
+	}
+	return disk.WriteInPlace(options.FS, getPositionsPath(&options), append(encodeBootIDs(previousID, bootID), positions...))
+}
+
+// LoadPositions follows RenewPositions, and precedes LoadState.
+func (e *Engine) LoadPositions(bootID uint64) {
 	byShard := map[uint32]tablePosition{}
-	stored, err := disk.ReadFile(e.options.FS, e.getPositionsPath(), formatVersion)
-	if decoder := wire.NewDecoder(stored); err == nil && decoder.ReadUvarint() == bootNumber-1 {
-		for decoder.Len() > 0 {
-			shardID := uint32(decoder.ReadUvarint())
-			byShard[shardID] = tablePosition{replicaID: decoder.ReadUvarint(), minIndex: decoder.ReadUvarint()}
-		}
+	for decoder := wire.NewDecoder(readPositions(&e.options, bootID)); decoder.Len() > 0; {
+		shardID := uint32(decoder.ReadUvarint())
+		byShard[shardID] = tablePosition{replicaID: decoder.ReadUvarint(), minIndex: decoder.ReadUvarint()}
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	// A salvage may have run since Open.
 	maps.DeleteFunc(byShard, func(shardID uint32, _ tablePosition) bool { return len(e.damage.lostRanges[shardID]) > 0 })
-	e.positions.byShard, e.positions.bootNumber, e.positions.hasChanged = byShard, bootNumber, true
+	e.positions.byShard, e.positions.bootID, e.positions.hasChanged = byShard, bootID, true
 }
 
-func (e *Engine) getPositionsPath() string {
-	return e.fs.PathJoin(e.options.Directory, positionsFileName)
+func getPositionsPath(options *Options) string {
+	return options.FS.PathJoin(options.Directory, positionsFileName)
 }
 
 // setPosition takes the durable state of a locked shard, or nil.
@@ -72,7 +95,7 @@ func (e *Engine) setPosition(shardID uint32, state *nodev1.AppliedState) {
 	p.hasChanged = p.hasChanged || p.byShard[shardID] != previous
 }
 
-// StorePositions makes the positions durable. If it cannot, as on a full disk, it removes their file.
+// StorePositions makes the positions durable. If it cannot, it removes their file.
 func (e *Engine) StorePositions() error {
 	p, fs := &e.positions, e.options.FS
 	if err := e.acquireLock(e.ctx, p.lock); err != nil {
@@ -83,7 +106,7 @@ func (e *Engine) StorePositions() error {
 		return err
 	}
 	e.mutex.Lock()
-	byShard, hasChanged, payload := maps.Clone(p.byShard), p.hasChanged, binary.AppendUvarint(nil, p.bootNumber)
+	byShard, hasChanged, payload := maps.Clone(p.byShard), p.hasChanged, encodeBootIDs(p.bootID, p.bootID)
 	p.hasChanged = false
 	e.mutex.Unlock()
 	if !hasChanged {
@@ -94,7 +117,7 @@ func (e *Engine) StorePositions() error {
 			payload = binary.AppendUvarint(payload, field)
 		}
 	}
-	writeError := disk.WriteFile(fs, e.getPositionsPath(), formatVersion, payload)
+	writeError := disk.WriteInPlace(fs, getPositionsPath(&e.options), payload)
 	if writeError == nil {
 		return nil
 	}
@@ -102,7 +125,7 @@ func (e *Engine) StorePositions() error {
 	e.mutex.Lock()
 	p.hasChanged = true
 	e.mutex.Unlock()
-	return errors.Join(fs.RemoveAll(e.getPositionsPath()), disk.SyncDirectory(fs, e.options.Directory))
+	return errors.Join(fs.RemoveAll(getPositionsPath(&e.options)), disk.SyncDirectory(fs, e.options.Directory))
 }
 
 // FindMinFlushedIndex returns a lower bound of a replica's flushed index without reading its state key.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -39,10 +40,13 @@ func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
 			}
 
 			// This engine reads no state key.
-			restarted, err := Open(makeOptions(d.device.Clone(), &callbackLog{}))
+			options, lastID := makeOptions(d.device.Clone(), &callbackLog{}), 1+test.skippedBootCount
+			// The start with ID 10 ends before the log records it, and the one with ID 11 after that.
+			require.NoError(t, errors.Join(RenewPositions(options, lastID, 10), RenewPositions(options, lastID, 11), RenewPositions(options, 11, 12)))
+			restarted, err := Open(options)
 			require.NoError(t, err)
 			defer restarted.Close()
-			restarted.LoadPositions(2 + test.skippedBootCount)
+			restarted.LoadPositions(12)
 			if index, err := restarted.FindMinFlushedIndex(span, replicaID); test.isKnown {
 				require.NoError(t, err, name)
 				require.EqualValues(t, flushedIndex, index, name)

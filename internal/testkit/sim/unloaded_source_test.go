@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,6 +88,37 @@ func TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther(t *test
 		}
 		s.healAll()
 		s.requireRecords(records)
+		s.scrubUntilRepaired()
+	})
+}
+
+// Without a leader, the loaded replica that has the only copy of a record never reaches the index of the other one.
+func TestLaggingReplica_IsASourceOfARepairWithoutALeader(t *testing.T) {
+	options := newDamageOptions()
+	options.engineTuning.Level0Depth = 1000
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		current, lagging := s.nodes[0], s.nodes[1]
+		s.flushIdleShards()
+		first := s.putAdjacentRecords("first", 0)
+		s.flushIdleShards()
+		second := s.putAdjacentRecords("second", 10)
+		s.flushIdleShards()
+		lagging.crashProcess(simdisk.ProcessCrash)
+		later := []storedRecord{s.putRecord(unloadedShard, 20), s.putRecord(unloadedShard, 21)}
+		time.Sleep(100 * time.Millisecond)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		current.flipBitInValue(isTableFile, first[1].value)
+		lagging.flipBitInValue(isTableFile, second[1].value)
+		// The repair of this replica makes the first one find its damage.
+		s.nodes[2].flipBitInStates(unloadedShard)
+		s.nodes[2].flipBitInValue(isTableFile, first[1].value)
+		s.nodes[2].flipBitInValue(isTableFile, second[1].value)
+		for _, machine := range s.nodes[:3] {
+			machine.startProcess()
+		}
+		s.requireRecords(slices.Concat(first, second, later))
+		s.healAll()
 		s.scrubUntilRepaired()
 	})
 }
