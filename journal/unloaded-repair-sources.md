@@ -25,6 +25,8 @@ I first meant to replay from the start of the log, without a file. But `AssumeFl
 Only the tables of flushes record their index, and a compaction drops it.
 
 **What remains.** A source needs a position and its committed entries. One whose state was already unreadable under an earlier release has no position. A gap with the state key starts at the shard's first key, so it overlaps other gaps more often than a later block does.
+A gap in a compacted table covers all indexes, so a second independent check by a model still stopped the merge with a compacted record, as did 2 of its 75 random rounds. `test/repro/state_block_overlaps_compacted_block.py` is an expected failure.
+A source could replay the damaged flush's entries and drop that gap. That was not built: the oldest flush has no lower bound of its indexes yet.
 
 **Cost.** Three syncs per compaction, and up to six per start or installation. None is on the path of a commit.
 
