@@ -10,7 +10,10 @@ The counter was 2 when a paused node, the first batch of a stream, a later batch
 **Fix.** Everybody who can measure a delay adds it. The Go client adds a suspension, by its wall clock. A node adds the time since the request may have reached its socket, or since its batch was sent,
 before each local or forwarded attempt. A forwarding router continues the age instead of replacing it.
 
-A node overestimates that delay after its own pause or its client's suspension. If only the delay takes a sender's call across a limit, the node therefore refuses the attempt as `abandoned`, and the sender retries with its own age.
+A node overestimates that delay after its own pause or its client's suspension. If only the delay takes a sender's call across a limit, the node therefore refuses the attempt, and the sender retries with its own age.
+
+**A regression.** That refusal was first always `abandoned`, which a call without a deadline takes for an overload. An independent check by a model saw about 120 such calls fail after a pause of 35 s.
+A pause now gives `unavailable`, which clients retry without a limit (`TestCheckDelay_ReportsAPauseOfTheNodeAsUnavailable`).
 
 **The same mistake elsewhere.** A session call took the time epoch after a rewind if its monotonic age was below that of the epoch, also after a suspension. It now counts the suspension too. Only a unit test shows that.
 
@@ -26,7 +29,7 @@ Take a shard that has no entry from the wrong time, and a step S. In one history
 In another, the clocks were always right, and a caller sends the same write at time S as a new call, after the result of its key has expired. The shard has the same log and receives the same bytes in both.
 It must execute the second, so it executes the first. Only the first two options above would make the histories differ.
 
-Three holders are not measured. A client of an earlier release sends no age. The first batch of a stream has no earlier one to compare `sent_at_ms` with. A node cannot tell its suspension from a step of its wall clock.
+Four holders are not measured. A client of an earlier release sends no age. The first batch of a stream has no earlier one to compare `sent_at_ms` with. Nor does that field count for a call without a timeout, whose sender would not correct it after a suspension. A node cannot tell its suspension from a step of its wall clock.
 
 ## Cost
 

@@ -50,14 +50,19 @@ func (d *retryDeadline) updateCallAge(message *onelogv1.Request, now time.Durati
 
 // checkDelay refuses the first attempt for a sender's retry deadline if only its delay has made it too old. That delay
 // can be overestimated after a pause or a suspension, so the sender must retry with its own age instead of ending as unknown.
-func (d *retryDeadline) checkDelay(message *onelogv1.Request) *onelogv1.Error {
+// transitDelay is the part that sent_at_ms shows.
+func (d *retryDeadline) checkDelay(message *onelogv1.Request, transitDelay time.Duration) *onelogv1.Error {
 	if message.Idempotency == nil {
 		return nil
 	}
 	for _, limitMs := range [...]uint64{uint64(request.GetRetryDurationMs(message.Idempotency)), request.GetMaxResultAgeMs(message.Idempotency)} {
 		if uint64(d.sentAgeMs) < limitMs && limitMs <= uint64(message.CallAgeMs) {
-			return request.NewRefusalError(request.ReasonAbandoned,
-				fmt.Sprintf("a delay may have raised call_age_ms from %d to %d, the limit is %d", d.sentAgeMs, message.CallAgeMs, limitMs))
+			text := fmt.Sprintf("a delay may have raised call_age_ms from %d to %d, the limit is %d", d.sentAgeMs, message.CallAgeMs, limitMs)
+			// Only this reason makes a sender correct sent_at_ms. A call without a deadline would take it for an overload.
+			if limitMs <= uint64(request.AddCallAge(d.sentAgeMs, transitDelay)) {
+				return request.NewRefusalError(request.ReasonAbandoned, text)
+			}
+			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", text)
 		}
 	}
 	return nil

@@ -173,14 +173,14 @@ func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure 
 		return failure
 	}
 	coverUndatedRetries(e.message)
-	isDatedBySender := e.message.RetryDeadlineMs != 0
+	isDatedBySender, transitDelay := e.message.RetryDeadlineMs != 0, time.Duration(0)
 	// Only a sender with timeouts corrects sent_at_ms after a suspension. Any other would be refused for hours.
 	if e.arrival = r.arrival; !isDatedBySender || e.message.TimeoutMs != 0 {
-		e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)
+		e.arrivedAt, transitDelay = min(e.arrivedAt, e.batch.sentAt), now-e.batch.sentAt
 	}
 	e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)
 	if e.updateCallAge(e.message, now); isDatedBySender {
-		if failure = e.checkDelay(e.message); failure != nil {
+		if failure = e.checkDelay(e.message, transitDelay); failure.GetReason() == request.ReasonAbandoned {
 			r.server.config.Node.CountRefusal(request.ReasonAbandoned)
 		}
 	}

@@ -74,3 +74,12 @@ func TestFirstDeadline_CountsASuspensionThatClusterTimeHasMadeUpFor(t *testing.T
 		})
 	}
 }
+
+// A client retries a call without a deadline only a few times after an overload.
+func TestCheckDelay_ReportsAPauseOfTheNodeAsUnavailable(t *testing.T) {
+	message := &onelogv1.Request{Idempotency: &onelogv1.Idempotency{RetentionMs: 1}, RetryDeadlineMs: 1}
+	var deadline retryDeadline
+	deadline.updateCallAge(message, time.Minute)
+	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, deadline.checkDelay(message, 0).GetCode())
+	require.Equal(t, request.ReasonAbandoned, deadline.checkDelay(message, time.Minute).GetReason())
+}
