@@ -287,7 +287,8 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 	case planner.VerifyShard:
 		var started *nodev1.Checksum
 		if started, err = node.StartChecksum(ctx, &nodev1.ShardRequest{ShardId: action.ShardID}); err == nil {
-			_, err = node.GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: action.ShardID, Index: started.Index})
+			checked := connections.GetNode(planner.FindNode(action.Topology, action.NodeID).ClientAddress)
+			_, err = checked.GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: action.ShardID, Index: started.Index})
 		}
 	case planner.Join:
 		// With the first topology, this completes an interrupted Initialize.

@@ -22,5 +22,10 @@ func init() {
 			replacements: []replacement{{"internal/node/store_label.go", "isOtherLabel); index >= 0", "isOtherLabel); index < -1"}},
 			tests:        []testName{nameSimulationTest("TestStore_ServesAgainAfterAStartWithTheSubdirectoryOfAnotherStore/tables")},
 		},
+		{
+			name:         "replicas_removed_without_checksum",
+			replacements: []replacement{{"internal/cluster/planner/plan.go", " && !p.awaitsVerification(id)", ""}},
+			tests:        []testName{nameSimulationTest("TestSetReplicaCount_RepairsTheRemainingReplicaBeforeItRemovesTheOthers")},
+		},
 	}...)
 }

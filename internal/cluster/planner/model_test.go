@@ -295,6 +295,9 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 	if m.advanceShard(id); shard.leaderID != action.Recipient.Id {
 		return false
 	}
+	if action.Kind == VerifyShard {
+		return m.findLiveReplica(id, member) != nil
+	}
 	if action.Kind == TransferLeadership {
 		if m.findLiveReplica(id, member) == nil || member.Learner {
 			return false

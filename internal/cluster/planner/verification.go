@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -9,6 +10,7 @@ import (
 
 // A fenced store can be intact while every voter of one of its shards has damage that nothing has read yet.
 // So the store is erased only after the leader of each of its shards has computed a checksum, which reads every record.
+// A lower replica count also erases replicas without copying one, so it waits for the checksum of a replica that stays.
 
 // verification is the state of one shard's VerifyShard actions.
 type verification struct {
@@ -16,12 +18,16 @@ type verification struct {
 	nodeIDs []uint32
 	// startRound is the round of the latest action, and passedRound that of the latest one that has succeeded.
 	startRound, passedRound uint64
-	failureCount            int
+	// checkedNodeID returns the checksum of the latest action, and passedNodeID has returned that of passedRound.
+	checkedNodeID, passedNodeID uint32
+	// reductionRound is when the planner first saw the shard's smaller target, or 0.
+	reductionRound uint64
+	failureCount   int
 }
 
 func (v *verification) finishAction(succeeded bool) {
 	if v.nodeIDs = nil; succeeded {
-		v.passedRound, v.failureCount = v.startRound, 0
+		v.passedRound, v.passedNodeID, v.failureCount = v.startRound, v.checkedNodeID, 0
 	} else {
 		v.failureCount++
 	}
@@ -37,9 +43,49 @@ func (p *Planner) listUnverifiedShards(node *nodeState) (shardIDs []uint32) {
 	return shardIDs
 }
 
+func (p *Planner) isReducing(id uint32) bool {
+	return id != keyspace.MetadataShard && len(p.getDesiredNodes(id)) < len(p.plan.Topology.Shards[id].NodeIds)
+}
+
+// awaitsVerification reports whether the shard's target must not be published yet. No published voter is removed.
+func (p *Planner) awaitsVerification(id uint32) bool {
+	state := &p.shards[id].verification
+	return p.isReducing(id) && (state.reductionRound == 0 || state.passedRound < state.reductionRound || !slices.Contains(p.getDesiredNodes(id), state.passedNodeID))
+}
+
+// trackReductions returns the shards whose targets await only a checksum.
+func (p *Planner) trackReductions() (shardIDs []uint32) {
+	for index := range p.shards {
+		id, shard := uint32(index), &p.shards[index]
+		if !p.isReducing(id) {
+			shard.verification.reductionRound = 0
+			continue
+		}
+		shard.verification.reductionRound = cmp.Or(shard.verification.reductionRound, p.round)
+		if p.awaitsVerification(id) && p.hasVoters(shard, p.getDesiredNodes(id)) && slices.Contains(p.getDesiredNodes(id), p.selectCheckedNode(id)) {
+			shardIDs = append(shardIDs, id)
+		}
+	}
+	return shardIDs
+}
+
+// selectCheckedNode returns an active voter's node that a reduction keeps, or else the leader's.
+func (p *Planner) selectCheckedNode(id uint32) uint32 {
+	if !p.isReducing(id) {
+		return p.shards[id].leaderID
+	}
+	activeIDs := slices.DeleteFunc(slices.Clone(p.getDesiredNodes(id)), func(nodeID uint32) bool {
+		return !p.nodes[nodeID].isActive() || !p.hasVoters(&p.shards[id], []uint32{nodeID})
+	})
+	if len(activeIDs) == 0 {
+		return p.shards[id].leaderID
+	}
+	return activeIDs[p.shards[id].verification.failureCount%len(activeIDs)]
+}
+
 // startVerifications gives each node at most one checksum at a time.
 func (p *Planner) startVerifications() (actions []Action) {
-	var shardIDs []uint32
+	shardIDs := p.trackReductions()
 	for _, descriptor := range p.plan.Topology.Nodes {
 		if node := p.nodes[descriptor.Id]; p.canEraseStore(node) {
 			shardIDs = append(shardIDs, p.listUnverifiedShards(node)...)
@@ -65,8 +111,8 @@ func (p *Planner) startVerifications() (actions []Action) {
 				state.nodeIDs, isComputing[member.NodeId] = append(state.nodeIDs, member.NodeId), true
 			}
 		}
-		state.startRound = p.round
-		actions = append(actions, Action{Kind: VerifyShard, Recipient: leader.descriptor, NodeID: shard.leaderID, ShardID: id, FailureCount: state.failureCount})
+		state.startRound, state.checkedNodeID = p.round, p.selectCheckedNode(id)
+		actions = append(actions, Action{Kind: VerifyShard, Recipient: leader.descriptor, NodeID: state.checkedNodeID, ShardID: id, FailureCount: state.failureCount})
 	}
 	return actions
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,5 +35,23 @@ func TestRecover_KeepsALostStoreUntilItsShardsHaveReadEveryRecord(t *testing.T) 
 		survivor.startProcess()
 		lost[0].waitUntilRebuilt(storeIDs[1])
 		s.requireRecords(records)
+	})
+}
+
+// Each replica has another unread flipped bit, so the one that stays needs a repair first.
+func TestSetReplicaCount_RepairsTheRemainingReplicaBeforeItRemovesTheOthers(t *testing.T) {
+	options := newDamageOptions().keepMarkers()
+	options.nodeCount, options.replicaCount = 3, 3
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		records := s.storeRecords(testedShard)
+		s.stopWorkload()
+		for index, machine := range s.nodes {
+			machine.restartWithFlippedBits(records[3*index+3])
+		}
+		s.setReplicaCount(1)
+		time.Sleep(unmountedDuration)
+		require.Len(s.t, s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[testedShard].NodeIds, 1)
+		s.requireRecords(records)
+		s.setReplicaCount(3)
 	})
 }
