@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -26,8 +29,7 @@ func formatStoreLabel(identity *nodev1.Identity) string {
 // checkSubdirectories precedes any change of a store, so that half of one stays intact.
 func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
 	label := formatStoreLabel(identity)
-	// A crash can leave the label with a temporary suffix.
-	isOtherLabel := func(name string) bool { return isStoreLabel(name) && !strings.HasPrefix(name, label) }
+	isOtherLabel := func(name string) bool { return isStoreLabel(name) && name != label }
 	for _, subdirectory := range []string{LogName, TablesName} {
 		names, err := d.listSubdirectory(subdirectory)
 		if err != nil {
@@ -50,11 +52,20 @@ func (d directory) addStoreLabels(identity *nodev1.Identity) error {
 		name := d.fs.PathJoin(subdirectory, formatStoreLabel(identity))
 		found, err := d.hasFile(name)
 		if err == nil && !found {
-			err = disk.IgnoreFullDisk(disk.ReplaceFile(d.fs, d.joinPath(name), nil))
+			err = disk.IgnoreFullDisk(createEmptyFile(d.fs, d.joinPath(name)))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// createEmptyFile uses no temporary file, because the open log deletes those of an earlier process in the background.
+func createEmptyFile(fs disk.FS, path string) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), disk.SyncDirectory(fs, fs.PathDir(path)))
 }
