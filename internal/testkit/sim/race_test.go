@@ -29,7 +29,15 @@ func TestVote_IsNotRepeatedInOneTermAfterPowerLoss(t *testing.T) {
 		s.isolateNodes(candidates[1])
 		time.Sleep(2 * time.Second)
 		before := findReplica(voter.requireStatus(), testedShard)
-		voted := voter.interceptNth(1, isLogSync, func(simdisk.Operation) error {
+		// An unrelated sync can come before the request for the vote arrives.
+		isVoteSync := func(operation simdisk.Operation) bool {
+			if !isLogSync(operation) {
+				return false
+			}
+			status, _ := voter.getStatus()
+			return findReplica(status, testedShard).GetTerm() > before.Term
+		}
+		voted := voter.interceptNth(1, isVoteSync, func(simdisk.Operation) error {
 			s.fabric.Block(getHosts(candidates[0]), getHosts(voter))
 			return nil
 		})
