@@ -24,6 +24,9 @@ Otherwise they are all nodes of its topology. Stores that a recovery has declare
 A disk from a cluster of one node has nobody to ask. With all other nodes running, it answered wrongly for 60 to 170 ms in three of three runs, until a peer's next dial condemned it.
 Without a marker, such a store now waits for 1 s, which is three intervals between dials.
 
+The first version called every node directly. An independent check by a model then stopped a restarted only voter by cutting its one link to the metadata leader.
+Each repeated round now also calls through another node. The route does not matter, because each call begins after the start and its answer gets the same checks.
+
 ## Why it is safe
 
 The change only delays the end of a comparison, so it admits no replica that was refused before.
@@ -48,7 +51,7 @@ A shard whose plan is R alone again has one replica, for which a rollback is not
 - After a start, a shard with one replica needs a metadata majority, where one peer was enough.
 - If it restarts during a move or a rise of the count while a target is down, it waits until that node returns or is replaced.
 - Release 1.0.0 records no lost stores, so an only voter that it has recovered waits after each start until the lost nodes are replaced, or for `trust-disks`.
-- A cluster of one node serves 1 s later after a reboot.
+- A cluster of one node serves 1 s later after a reboot. If its first added node fails before it votes and the first node restarts, all shards wait for that node or for `trust-disks`.
 
 Shards with two or more voters send no new message. The calls exist in every release, so there is no new format version.
 

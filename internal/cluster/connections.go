@@ -67,7 +67,7 @@ func (c *Connections) GetNode(address string) nodev1.NodeClient {
 // getNodeThrough returns a client that calls directly if relayAddress is "".
 func (c *Connections) getNodeThrough(address, relayAddress string) nodev1.NodeClient {
 	if relayAddress != "" {
-		return nodev1.NewNodeClient(relayedConnection{addressConnection{c, address}, relayAddress})
+		return nodev1.NewNodeClient(rpc.RelayedConnection{ClientConnInterface: addressConnection{c, address}, Relay: addressConnection{c, relayAddress}, Address: address})
 	}
 	return nodev1.NewNodeClient(addressConnection{c, address})
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -166,28 +165,9 @@ func canRejoinWithout(controllerID uint32, topology *nodev1.Topology, nodeStatus
 	return 2*leaderlessCount <= len(nodeStatus.Replicas)
 }
 
-// relayedConnection sends unary calls through a relay, and opens streams directly.
-type relayedConnection struct {
-	addressConnection
-	relayAddress string
-}
-
-func (r relayedConnection) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	encoded, err := proto.Marshal(request.(proto.Message))
-	if err != nil {
-		return err
-	}
-	response, err := adminv1.NewAdminClient(addressConnection{r.connections, r.relayAddress}).RelayCall(ctx,
-		&adminv1.RelayCallRequest{ClientAddress: r.address, Method: method, Request: encoded}, options...)
-	if err != nil {
-		return err
-	}
-	return rpc.Decode(response.Reply, reply.(proto.Message))
-}
-
-// RelayCall dials only nodes of the local topology, and calls only unary methods of the Node service.
+// RelayCall dials only nodes of the local topology, and calls only GetPlan and the unary methods of the Node service.
 func (s *adminService) RelayCall(ctx context.Context, request *adminv1.RelayCallRequest) (*adminv1.RelayCallResponse, error) {
-	if !slices.ContainsFunc(nodev1.Node_ServiceDesc.Methods, func(method grpc.MethodDesc) bool {
+	if request.Method != adminv1.Admin_GetPlan_FullMethodName && !slices.ContainsFunc(nodev1.Node_ServiceDesc.Methods, func(method grpc.MethodDesc) bool {
 		return request.Method == "/"+nodev1.Node_ServiceDesc.ServiceName+"/"+method.MethodName
 	}) {
 		return nil, status.Errorf(codes.InvalidArgument, "method %.200q is no unary method of the Node service", request.Method)

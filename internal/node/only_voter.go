@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -30,6 +31,8 @@ type voterSearch struct {
 	wakeup chan struct{}
 	// report is nil until the first round has ended.
 	report atomic.Pointer[voterReport]
+	// roundCount counts the finished rounds, and belongs to runVoterSearch.
+	roundCount int
 }
 
 // voterReport is the immutable result of one round.
@@ -127,6 +130,7 @@ func (s *store) updateVoterReport() error {
 		return err
 	}
 	s.voterSearch.report.Store(s.collectVoterReport(shards))
+	s.voterSearch.roundCount++
 	s.postToAll(func(w *worker) { w.activateReplicas() })
 	return errOnlyVotersWait
 }
@@ -150,11 +154,14 @@ func (s *store) collectVoterReport(shards []uint32) *voterReport {
 		report.topology = report.plan.Topology
 	}
 	report.statuses = make([]*nodev1.NodeStatus, len(report.topology.Nodes))
+	var mutex sync.Mutex
 	s.callNodes(s.ctx, report.topology, func(descriptor *nodev1.NodeDescriptor) bool {
 		return descriptor.Id != s.identity.NodeId && slices.ContainsFunc(shards, func(shard uint32) bool { return report.mayHaveVoter(descriptor, shard) })
-	}, func(ctx context.Context, index int, connection *grpc.ClientConn) {
+	}, func(ctx context.Context, index int, connection grpc.ClientConnInterface) {
 		status, err := nodev1.NewNodeClient(connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
 		if err == nil && isValidVoterStatus(report.topology, report.topology.Nodes[index].Id, status) {
+			mutex.Lock()
+			defer mutex.Unlock()
 			report.statuses[index] = status
 		}
 	})
@@ -179,7 +186,7 @@ func (s *store) fetchPlan() *adminv1.Plan {
 	var current atomic.Pointer[adminv1.Plan]
 	s.callNodes(ctx, topology, func(descriptor *nodev1.NodeDescriptor) bool {
 		return slices.Contains(topology.Shards[keyspace.MetadataShard].NodeIds, descriptor.Id)
-	}, func(ctx context.Context, _ int, connection *grpc.ClientConn) {
+	}, func(ctx context.Context, _ int, connection grpc.ClientConnInterface) {
 		plan, _ := adminv1.NewAdminClient(connection).GetPlan(ctx, &adminv1.GetPlanRequest{})
 		if planned := plan.GetTopology(); planned.GetClusterId() == topology.ClusterId && planned.GetVersion() >= topology.Version && len(planned.GetShards()) == len(topology.Shards) {
 			current.Store(plan)
@@ -190,17 +197,32 @@ func (s *store) fetchPlan() *adminv1.Plan {
 }
 
 // callNodes runs call concurrently for the selected nodes, with their indexes in topology.Nodes, for at most ResponseTimeout.
-func (s *store) callNodes(ctx context.Context, topology *nodev1.Topology, isSelected func(*nodev1.NodeDescriptor) bool, call func(context.Context, int, *grpc.ClientConn)) {
+// A link may be cut, so each round after the first also calls them through a relay, which is each node in turn.
+func (s *store) callNodes(ctx context.Context, topology *nodev1.Topology, isSelected func(*nodev1.NodeDescriptor) bool, call func(context.Context, int, grpc.ClientConnInterface)) {
 	ctx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout)
 	defer cancel()
+	var relay *grpc.ClientConn
+	if count := s.voterSearch.roundCount; count > 0 {
+		if relay, _ = s.config.Dial(topology.Nodes[count%len(topology.Nodes)].ClientAddress); relay != nil {
+			defer relay.Close()
+		}
+	}
 	var calls sync.WaitGroup
 	for index, descriptor := range topology.Nodes {
-		if isSelected(descriptor) {
+		if !isSelected(descriptor) {
+			continue
+		}
+		connection, err := s.config.Dial(descriptor.ClientAddress)
+		if err != nil {
+			continue
+		}
+		calls.Go(func() {
+			defer connection.Close()
+			call(ctx, index, connection)
+		})
+		if relay != nil {
 			calls.Go(func() {
-				if connection, err := s.config.Dial(descriptor.ClientAddress); err == nil {
-					defer connection.Close()
-					call(ctx, index, connection)
-				}
+				call(ctx, index, rpc.RelayedConnection{ClientConnInterface: connection, Relay: relay, Address: descriptor.ClientAddress})
 			})
 		}
 	}

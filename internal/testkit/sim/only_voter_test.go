@@ -3,13 +3,13 @@ package sim
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -74,20 +74,26 @@ func TestOnlyVoter_OnAnOldDiskAnswersNothingBesideAnOutdatedNode(t *testing.T) {
 	})
 }
 
-// The replica count stays 1. The old disk reaches only a rebuilt node, which has no sighting of its later process.
+// The replica count stays 1. The old disk reaches only a node that has missed the move.
 func TestOnlyVoter_OnAnOldDiskAnswersNothingAfterAMove(t *testing.T) {
 	runOnlyVoterScenario(t, func(s *simulation, key []byte, voter *simNode, others []*simNode) {
+		outdated := others[len(others)-1]
+		outdated.crashProcess(simdisk.ProcessCrash)
 		startWithCopy := voter.copyStoppedDisk()
-		s.drainAndWait(voter)
+		s.mayHaveDrains.Store(true)
+		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: []uint32{outdated.id, voter.id}})
+		}))
+		s.waitUntil(recoveryTimeout, "the move", func() error {
+			if replica := findReplica(voter.requireStatus(), testedShard); replica != nil {
+				return fmt.Errorf("%s has %v", voter.host, replica)
+			}
+			return nil
+		})
 		s.applyRequest(newIncrement(key))
-		voter.crashProcess(simdisk.ProcessCrash)
-		successor := others[slices.IndexFunc(others, func(machine *simNode) bool { return findReplica(machine.requireStatus(), testedShard) != nil })]
-		rebuilt := s.getOtherNodes(voter, successor)[0]
-		s.monitor.allowDamage(rebuilt)
-		rebuilt.loseDisk()
-		rebuilt.startProcess()
-		rebuilt.waitUntilReady()
-		s.fabric.Partition(getHosts(voter), getHosts(s.getOtherNodes(voter, rebuilt)...))
+		s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(outdated)...)
+
+		outdated.startProcess()
 		startWithCopy()
 		s.requireRefusal(key, voter)
 		s.healAll()
@@ -156,6 +162,19 @@ func TestOnlyVoter_ServesAfterARestartBesideAMetadataMajority(t *testing.T) {
 		voter.startProcess()
 		require.Equal(s.t, "1", s.readValue(key))
 		s.startNodes()
+	})
+}
+
+// A stopped node makes the plan necessary.
+func TestOnlyVoter_ServesAfterARestartWhileItsLinkToTheMetadataLeaderIsCut(t *testing.T) {
+	runOnlyVoterScenario(t, func(s *simulation, key []byte, voter *simNode, _ []*simNode) {
+		controller := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
+		require.NotSame(s.t, voter, controller)
+		s.crashNodes(simdisk.ProcessCrash, voter, s.getOtherNodes(voter, controller)[0])
+		s.fabric.Partition(getHosts(voter), getHosts(controller))
+		voter.startProcess()
+		require.Equal(s.t, "1", s.readValue(key))
+		s.healAll()
 	})
 }
 
