@@ -14,4 +14,4 @@
 
 **Cost and limits.** A heartbeat has a few more bytes. A leader of an earlier release names no index. A follower that falls behind without a disconnection, or whose leader changes meanwhile, is reported only once it needs a snapshot.
 
-**Test.** `TestHealth_FailsWhileAReconnectedVoterLags`.
+**Test.** `TestHealth_FailsWhileAReconnectedVoterLags`, with the mutations `heartbeat_omits_rejoin_index`, `lagging_voter_counts_as_live` and `lagging_node_counts_as_ready`.

@@ -8,4 +8,4 @@
 
 **Cost and limit.** Such an answer causes one more read of the plan. A store that returns while the adoption is being committed can still be rebuilt.
 
-**Test.** `TestAdoption_UsesNoAnswerFromBeforeTheStoreReturned`.
+**Test.** `TestAdoption_UsesNoAnswerFromBeforeTheStoreReturned`, with the mutation `late_poll_replaces_store`.

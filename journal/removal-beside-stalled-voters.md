@@ -10,4 +10,4 @@
 
 **Cost.** A shard keeps its surplus voters while most of its new placement is full or waits for snapshots.
 
-**Test.** `TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites`.
+**Test.** `TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites`, with the mutations `removal_counts_full_disk`, `removal_counts_pending_snapshot` and `refused_removal_is_repeated`.

@@ -1,0 +1,42 @@
+package main
+
+// These mutations concern the removal of voters, the replacement of stores and the health reports.
+func init() {
+	mutations = append(mutations, []mutation{
+		{
+			name:         "removal_counts_full_disk",
+			replacements: []replacement{{"internal/consensus/membership.go", " && !m.exclusion.isActive && !isLowMinority", " && (isLowMinority || true)"}},
+			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites/full_disks")},
+		},
+		{
+			name:         "removal_counts_pending_snapshot",
+			replacements: []replacement{{"internal/consensus/membership.go", "m.Match >= g.log.truncatedIndex && !m.exclusion", "!m.exclusion"}},
+			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites/pending_snapshots")},
+		},
+		{
+			name:         "refused_removal_is_repeated",
+			replacements: []replacement{{"internal/cluster/planner/move.go", "runningIDs[shard.failureCount%len(runningIDs)]", "runningIDs[0]"}},
+			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites/full_disk_leaves")},
+		},
+		{
+			name:         "late_poll_replaces_store",
+			replacements: []replacement{{"internal/cluster/reconciler.go", "update == nil && planner.NeedsRebuild(poll.Status)", "false"}},
+			tests:        []testName{nameSimulationTest("TestAdoption_UsesNoAnswerFromBeforeTheStoreReturned")},
+		},
+		{
+			name:         "heartbeat_omits_rejoin_index",
+			replacements: []replacement{{"internal/consensus/replication.go", "max(to.rejoinIndex, g.log.truncatedIndex)", "g.log.truncatedIndex"}},
+			tests:        []testName{nameSimulationTest("TestHealth_FailsWhileAReconnectedVoterLags/log")},
+		},
+		{
+			name:         "lagging_voter_counts_as_live",
+			replacements: []replacement{{"internal/cluster/status.go", "replica.GetCaughtUp() && !replica.IsLagging", "replica.GetCaughtUp()"}},
+			tests:        []testName{nameSimulationTest("TestHealth_FailsWhileAReconnectedVoterLags/log")},
+		},
+		{
+			name:         "lagging_node_counts_as_ready",
+			replacements: []replacement{{"internal/cluster/status.go", "node.Ready = node.Ready && !replica.IsLagging", ""}},
+			tests:        []testName{nameSimulationTest("TestHealth_FailsWhileAReconnectedVoterLags/log")},
+		},
+	}...)
+}
