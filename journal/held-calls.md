@@ -40,3 +40,4 @@ Attempts carry the age from 1 s on instead of 30 s, and forwarded ones always.
 
 `TestHTTP_CountsTheCallAgeFromTheHeaders`, `TestStream_AddsTheDelayOfABatchToItsCallAge`, `TestEncodeBatch_SendsTheCallAge` and `TestRenewEpoch_CountsASuspensionOfASessionCall`.
 The script's modes `node` and `later-batch` end with the counter 1.
+An independent check by a model also made the command of 504bdeb apply a write twice by suspending it while it connected. With this fix, that call ends as unknown with the counter 1.

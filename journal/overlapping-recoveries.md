@@ -17,7 +17,7 @@
 Simultaneous commands also started their record versions only milliseconds apart. The node ID now adds a multiple of 2^40 to them.
 
 **What remains.** A node that 651ab25 has recovered, that still runs that release, and that a later recovery on the other side does not name, answers from its own history until it is emptied and `recover` is repeated.
-The other replicas are revoked, but not erased: on real processes that procedure restored all four acknowledged keys.
+The other replicas are revoked, but not erased: on real processes that procedure restored all four acknowledged keys. Since [a later fix](unnamed-unreachable-node.md), the controller fences that node.
 
 **Cost.** Versions after a recovery exceed 2^53, so the metric `onelog_topology_version` and a JSON parser with floating-point numbers round them. Within one second, the node ID decides which recovery continues.
 A shard with two running histories is not repaired until `recover` is repeated.

@@ -54,7 +54,7 @@ type AdminClient interface {
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error)
-	// RelayCall makes a unary call of the Node service for a controller that cannot
+	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error)
 }
@@ -181,7 +181,7 @@ type AdminServer interface {
 	FenceStores(context.Context, *FenceStoresRequest) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error)
-	// RelayCall makes a unary call of the Node service for a controller that cannot
+	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error)
 	mustEmbedUnimplementedAdminServer()
