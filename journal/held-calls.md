@@ -31,6 +31,8 @@ It must execute the second, so it executes the first. Only the first two options
 
 Four holders are not measured. A client of an earlier release sends no age. The first batch of a stream has no earlier one to compare `sent_at_ms` with. Nor does that field count for a call without a timeout, whose sender would not correct it after a suspension. A node cannot tell its suspension from a step of its wall clock.
 
+The call without a timeout has [its own entry](held-call-without-timeout.md).
+
 ## Cost
 
 A forward step of a client's wall clock by a grace period can end its calls in progress as unknown. For 5 s after a pause that outlasts their grace period, a node makes streams retry their writes.

@@ -27,11 +27,14 @@ func (i installation) computeExpiryDelays(source *nodev1.AppliedState) []*nodev1
 
 // computeAdvance returns how far the latest new voter is ahead of the time that a majority of the former voters has reached.
 func (i installation) computeAdvance(former *nodev1.Membership) (advanceMs uint32) {
+	if i.statuses == nil {
+		return 0
+	}
 	for _, member := range i.membership.Members {
 		var lagsMs []uint32
 		for _, formerMember := range former.GetMembers() {
 			if !formerMember.Learner {
-				lagsMs = append(lagsMs, i.statuses[member.NodeId].GetPeerClockLagsMs()[formerMember.NodeId])
+				lagsMs = append(lagsMs, getMaxClockLag(i.statuses[member.NodeId], formerMember))
 			}
 		}
 		if slices.Sort(lagsMs); len(lagsMs) > 0 {
@@ -39,4 +42,15 @@ func (i installation) computeAdvance(former *nodev1.Membership) (advanceMs uint3
 		}
 	}
 	return advanceMs
+}
+
+// getMaxClockLag bounds how far voter was behind the node of status, if that has measured it. A placeholder may have been on any peer.
+func getMaxClockLag(status *nodev1.NodeStatus, voter *nodev1.Member) uint32 {
+	maxLagMs := uint32(clock.MaxUnstoredLagMs)
+	for nodeID, lagMs := range status.GetPeerClockLagsMs() {
+		if nodeID == voter.NodeId || voter.IsPlaceholder() {
+			maxLagMs = max(maxLagMs, lagMs)
+		}
+	}
+	return maxLagMs
 }

@@ -6,6 +6,7 @@ Expected: the counter is 1. With --control, the clocks are never ahead. The firs
 
   first-batch     the first batch of a stream is held (the default)
   earlier-client  the command line of release 651ab25 is paused
+  no-timeout      a later batch is held whose request has no timeout_ms
   later-batch     a later batch of a stream is held, which the node measures
   node            a node is paused with an HTTP request and misses the restart, which it measures
 
@@ -69,11 +70,12 @@ def hold_batch(cluster):
     step_back(cluster, ALL_NODES)
     with socket.create_connection(tuple(cluster.nodes[0]["client_address"].split(":")), timeout=20) as connection:
         connection.sendall(b"\x89ONELOG" + struct.pack("<BQH", 1, cluster_id, 0))
-        if HOLDER == "later-batch":
+        if HOLDER != "first-batch":
             connection.sendall(encode_frame({1: 1, 7: 1}))
             require(connection.recv(4096), "the probe has no response")
         frame = encode_frame({1: 2, 2: encode_message({1: 4, 2: b"balance", 9: 2}), 5: encode_message({1: b"payment", 2: RETENTION_S * 1000}),
-                              9: 100_000, 10: retry_deadline_ms, 13: int((time.monotonic() - start_time) * 1000)})
+                              9: 0 if HOLDER == "no-timeout" else 100_000,
+                              10: retry_deadline_ms, 13: int((time.monotonic() - start_time) * 1000)})
         yield
         connection.sendall(frame)
         response = connection.recv(4096)
@@ -113,7 +115,8 @@ def hold_in_node(cluster):
 
 
 def repeat_across_step_back(cluster):
-    hold_call = {"first-batch": hold_batch, "later-batch": hold_batch, "earlier-client": hold_in_earlier_client, "node": hold_in_node}[HOLDER]
+    hold_call = {"first-batch": hold_batch, "later-batch": hold_batch, "no-timeout": hold_batch,
+                 "earlier-client": hold_in_earlier_client, "node": hold_in_node}[HOLDER]
     cluster.increment_key("other")
     cluster.restart_with_offset(STEP_S)
     with hold_call(cluster):

@@ -40,3 +40,21 @@ func TestTTL_IsNotShortenedByARecoveryAmongLaterClocks(t *testing.T) {
 		})
 	}
 }
+
+func TestTTL_IsNotShortenedByARecoveryWithAnUnstoredClockLead(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		lost := s.nodes[:3]
+		setClocks(time.Second+90*time.Millisecond, s.nodes...)
+		setClocks(time.Second, lost...)
+		s.acceptWallClocks()
+		time.Sleep(2 * time.Second)
+		s.requireFullTTL(func() {
+			time.Sleep(time.Second)
+			s.loseMajority(lost...)
+			time.Sleep(5 * time.Second)
+			s.monitor.allowRecovery()
+			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+		})
+	})
+}
