@@ -12,7 +12,7 @@ Every answer was verified, and no request failed.
 
 The median saturation is 7% lower, and the median CPU time 5% higher. Both differences are within the spread of the runs.
 
-The same method, on another day, timed the fixes up to `9056e2c`. Every answer was verified, and no request failed. Later fixes are not timed.
+The same method, on another day, timed the fixes up to `9056e2c`. Every answer was verified, and no request failed.
 
 | | `1e4daa5` | `9056e2c` |
 |---|---|---|
@@ -23,3 +23,11 @@ The same method, on another day, timed the fixes up to `9056e2c`. Every answer w
 | Saturation, writes/s | 680,000, 600,000, 741,000 | 666,000, 680,000, 742,000 |
 
 Only the bytes per write differ by more than the spread of the runs. They are 3% higher, presumably from the parity of the frames.
+
+A third series timed the fixes up to `e466d4f`, again with every answer verified and no failed request. Its latencies were not recorded.
+
+| | `1e4daa5` | `e466d4f` |
+|---|---|---|
+| 250,000 writes/s: CPU per write, µs | 61.2, 53.4, 55.8 | 58.1, 58.2, 56.6 |
+| The same: disk bytes per write | 2,222, 2,274, 2,261 | 2,328, 2,336, 2,349 |
+| Saturation, writes/s | 616,000, 813,000, 636,000 | 672,000, 693,000, 631,000 |
