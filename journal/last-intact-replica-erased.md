@@ -25,7 +25,7 @@ so the first rule then applies. A voter counts as intact only if it has applied 
 
 With node 6 named and the damage unread, 504bdeb erased its store in two of two runs, and the fix kept it in two of two. With the lagging voter, `recover` now refuses to name node 6.
 
-**Limit.** No command copies a record back from a kept store. A checksum reads through the block cache and the page cache, so it misses damage to a block that every voter has cached.
+**Limit.** No command copies a record back from a kept store. The [check of the files](verification-misses-cached-damage.md) reads through the page cache, so it misses damage that the operating system's copy of a block hides.
 
 **Cost.** A node that is really lost needs `--discard-damaged` in that state. A lost node that returns is rebuilt only after one read of its shards. Starting it empty skips that.
 

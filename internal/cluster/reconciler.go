@@ -288,7 +288,7 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 		var started *nodev1.Checksum
 		if started, err = node.StartChecksum(ctx, &nodev1.ShardRequest{ShardId: action.ShardID}); err == nil {
 			checked := connections.GetNode(planner.FindNode(action.Topology, action.NodeID).ClientAddress)
-			_, err = checked.GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: action.ShardID, Index: started.Index})
+			_, err = checked.GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: action.ShardID, Index: started.Index, VerifiesFiles: true})
 		}
 	case planner.Join:
 		// With the first topology, this completes an interrupted Initialize.

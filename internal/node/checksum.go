@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -132,4 +135,30 @@ func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64)
 		}
 		time.Sleep(consensus.TickInterval / 2)
 	}
+}
+
+// verifyFiles reads what a restart needs to reach an applied index, for which a checksum uses the memtables and
+// the block cache. Damage starts a flush or a repair, so a later call can succeed.
+func (s *store) verifyFiles(ctx context.Context, shard uint32, index uint64) error {
+	for nextIndex := uint64(0); nextIndex <= index; {
+		flushedIndex, err := callReplica(ctx, s, shard, func(hosted *hostedReplica) (uint64, error) { return hosted.flush.flushedIndex, nil })
+		if err != nil {
+			return err
+		}
+		if nextIndex = max(nextIndex, flushedIndex+1); nextIndex <= index {
+			entries, err := s.readAppliedEntries(shard, nextIndex, index+1)
+			if errors.Is(err, logstore.ErrUnavailable) {
+				// The remaining entries have yet to be written.
+				break
+			} else if err != nil {
+				return err
+			}
+			nextIndex += uint64(len(entries))
+		}
+	}
+	limitRate := func(size int) error { return snapshot.WaitForBytes(ctx, s.snapshots.checksumRate, size) }
+	if err := s.engine.VerifyTables(keyspace.GetSpan(shard, s.shardCount), limitRate); err != nil {
+		return err
+	}
+	return s.checkIntact(shard)
 }

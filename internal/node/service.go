@@ -245,6 +245,10 @@ func (v *service) StartChecksum(ctx context.Context, request *nodev1.ShardReques
 
 func (v *service) GetChecksum(ctx context.Context, request *nodev1.GetChecksumRequest) (*nodev1.Checksum, error) {
 	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Checksum, error) {
-		return s.waitForChecksum(ctx, request.ShardId, request.Index)
+		checksum, err := s.waitForChecksum(ctx, request.ShardId, request.Index)
+		if err == nil && request.VerifiesFiles {
+			err = s.verifyFiles(ctx, request.ShardId, request.Index)
+		}
+		return checksum, err
 	})
 }

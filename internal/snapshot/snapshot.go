@@ -51,7 +51,15 @@ func NewLimiter(bytesPerSecond int64) *rate.Limiter {
 
 // waitForChunk does not delay the first chunk, whose index the receiver needs for the log tail.
 func waitForChunk(ctx context.Context, limiter *rate.Limiter, chunk *nodev1.SnapshotChunk) error {
-	for size := chunk.SizeVT(); limiter != nil && chunk.State == nil && size > 0; {
+	if chunk.State != nil {
+		return ctx.Err()
+	}
+	return WaitForBytes(ctx, limiter, chunk.SizeVT())
+}
+
+// WaitForBytes waits until limiter, which may be nil, admits size bytes.
+func WaitForBytes(ctx context.Context, limiter *rate.Limiter, size int) error {
+	for limiter != nil && size > 0 {
 		count := min(size, max(limiter.Burst(), 1))
 		if err := limiter.WaitN(ctx, count); err != nil {
 			return err

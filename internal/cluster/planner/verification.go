@@ -80,10 +80,25 @@ func (p *Planner) selectCheckedNode(id uint32) uint32 {
 	if len(activeIDs) == 0 {
 		return p.shards[id].leaderID
 	}
-	return activeIDs[p.shards[id].verification.failureCount%len(activeIDs)]
+	shard := &p.shards[id]
+	slices.SortStableFunc(activeIDs, func(a, b uint32) int { return cmp.Compare(shard.rankCheckedNode(a), shard.rankCheckedNode(b)) })
+	return activeIDs[shard.verification.failureCount%len(activeIDs)]
 }
 
-// startVerifications gives each node at most one checksum at a time.
+// rankCheckedNode is lowest for the voter that is most likely to apply the checksum's entry.
+// One that does not receive it occupies all members' nodes until a timeout.
+func (s *shardState) rankCheckedNode(nodeID uint32) int {
+	switch replica := s.report.FindReplica(FindMember(s.membership, nodeID)); {
+	case nodeID == s.leaderID:
+		return 0
+	case replica.GetLeaderNodeId() == s.leaderID && !replica.GetIsLagging():
+		return 1
+	}
+	return 2
+}
+
+// startVerifications gives each node at most one checksum at a time. The least recently started shard
+// comes first, and a retry takes no node that such a shard awaits, so failures starve no other shard.
 func (p *Planner) startVerifications() (actions []Action) {
 	shardIDs := p.trackReductions()
 	for _, descriptor := range p.plan.Topology.Nodes {
@@ -94,7 +109,10 @@ func (p *Planner) startVerifications() (actions []Action) {
 	if len(shardIDs) == 0 {
 		return nil
 	}
-	isComputing := make(map[uint32]bool)
+	slices.SortStableFunc(shardIDs, func(a, b uint32) int {
+		return cmp.Compare(p.shards[a].verification.startRound, p.shards[b].verification.startRound)
+	})
+	isComputing, isAwaited := make(map[uint32]bool), make(map[uint32]bool)
 	for id := range p.shards {
 		for _, nodeID := range p.shards[id].verification.nodeIDs {
 			isComputing[nodeID] = true
@@ -103,7 +121,17 @@ func (p *Planner) startVerifications() (actions []Action) {
 	for _, id := range shardIDs {
 		shard := &p.shards[id]
 		leader, state := p.nodes[shard.leaderID], &shard.verification
-		if !leader.isActive() || len(state.nodeIDs) > 0 || slices.ContainsFunc(shard.membership.GetMembers(), func(member *nodev1.Member) bool { return isComputing[member.NodeId] }) {
+		if !leader.isActive() || len(state.nodeIDs) > 0 {
+			continue
+		}
+		if slices.ContainsFunc(shard.membership.GetMembers(), func(member *nodev1.Member) bool {
+			return isComputing[member.NodeId] || state.failureCount > 0 && isAwaited[member.NodeId]
+		}) {
+			for _, member := range shard.membership.GetMembers() {
+				if !member.IsPlaceholder() {
+					isAwaited[member.NodeId] = true
+				}
+			}
 			continue
 		}
 		for _, member := range shard.membership.GetMembers() {

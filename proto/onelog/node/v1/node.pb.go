@@ -3811,9 +3811,11 @@ func (x *SnapshotChunk) GetChecksum() uint64 {
 }
 
 type GetChecksumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Also read the replica's tables and its unflushed entries up to index from their files. Earlier releases ignore it.
+	VerifiesFiles bool `protobuf:"varint,3,opt,name=verifies_files,json=verifiesFiles,proto3" json:"verifies_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3860,6 +3862,13 @@ func (x *GetChecksumRequest) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *GetChecksumRequest) GetVerifiesFiles() bool {
+	if x != nil {
+		return x.VerifiesFiles
+	}
+	return false
 }
 
 type Checksum struct {
@@ -4438,10 +4447,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\v2\x1c.onelog.node.v1.AppliedStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x03 \x01(\fR\arecords\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\"E\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\"l\n" +
 	"\x12GetChecksumRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"_\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12%\n" +
+	"\x0everifies_files\x18\x03 \x01(\bR\rverifiesFiles\"_\n" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +

@@ -1,0 +1,16 @@
+package main
+
+func init() {
+	mutations = append(mutations, []mutation{
+		{
+			name:         "replicas_removed_without_reading_log",
+			replacements: []replacement{{"internal/node/checksum.go", "nextIndex := uint64(0);", "nextIndex := index + 1;"}},
+			tests:        []testName{nameSimulationTest("TestSetReplicaCount_FindsDamageThatOnlyARestartReads/log")},
+		},
+		{
+			name:         "replicas_removed_without_reading_tables",
+			replacements: []replacement{{"internal/storage/engine/verify.go", "; !isLive {", "; isLive {"}},
+			tests:        []testName{nameSimulationTest("TestSetReplicaCount_FindsDamageThatOnlyARestartReads/table")},
+		},
+	}...)
+}
