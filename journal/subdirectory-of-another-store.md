@@ -8,7 +8,7 @@ linearizable and stale reads, and the current ones served every write. With only
 **Cause.** Only `identity` named the store. A start combined the halves of two stores, reset the log of each replica whose tables were newer, and recorded the mismatch as permanent damage.
 
 **Fix.** Each subdirectory has an empty file with the store ID in its name. A start that finds another ID treats the directory as an unmounted one: it opens nothing and records nothing.
-The controller may still rebuild that node, but only after every shard has removed it. The ID is in the name, so there is no content to damage.
+The controller could still rebuild that node, which [erased the volume](rebuild-erases-other-volume.md). The ID is in the name, so there is no content to damage.
 A missing label is added only once the store has opened. The first version added it before, which a review by a model found to mislabel another store's volume.
 
 **Rejected.** Refusing a subdirectory without a label would also recognize the volumes of earlier releases. But a crash or a full disk can leave a store with only one label.

@@ -110,6 +110,14 @@ func (d directory) clearSubdirectory(name string) error {
 
 // eraseStore deletes the store. The discard marker must exist.
 func (d directory) eraseStore() error {
+	// The volumes may have changed since the marker was written. The identity is deleted after its labels.
+	identity := &nodev1.Identity{}
+	if err := d.readMessage(identityName, identity); err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
+		return err
+	}
+	if err := d.checkStoreLabels(identity.StoreId); err != nil {
+		return err
+	}
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
 		return err
 	}
@@ -137,6 +145,18 @@ func (d directory) updateCopies() error {
 	return errors.Join(disk.UpdateCopy(d.fs, d.joinPath(identityName)), disk.UpdateCopy(d.fs, d.joinPath(topologyName)))
 }
 
+// checkSubdirectoriesAreEmpty applies to a directory without an identity.
+func (d directory) checkSubdirectoriesAreEmpty() error {
+	for _, name := range []string{LogName, TablesName} {
+		if names, err := d.listSubdirectory(name); err != nil {
+			return err
+		} else if len(names) > 0 {
+			return fmt.Errorf("%s has files, but %s does not exist: %w", d.joinPath(name), identityName, disk.ErrCorrupt)
+		}
+	}
+	return nil
+}
+
 // loadIdentity returns nil if the directory has no store.
 func (d directory) loadIdentity() (*nodev1.Identity, error) {
 	if discard, err := d.hasFile(discardName); err != nil {
@@ -151,12 +171,8 @@ func (d directory) loadIdentity() (*nodev1.Identity, error) {
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	for _, name := range []string{LogName, TablesName} {
-		if names, err := d.listSubdirectory(name); err != nil {
-			return nil, err
-		} else if len(names) > 0 {
-			return nil, fmt.Errorf("%s has files, but %s does not exist: %w", d.joinPath(name), identityName, disk.ErrCorrupt)
-		}
+	if err := d.checkSubdirectoriesAreEmpty(); err != nil {
+		return nil, err
 	}
 	for _, name := range []string{topologyName, damagedName} {
 		if found, err := d.hasFile(name); err != nil {

@@ -89,6 +89,9 @@ func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev
 		if hasJoined, err := n.checkJoin(current, request); err != nil || hasJoined {
 			return err
 		}
+		if err := n.directory.checkSubdirectoriesAreEmpty(); err != nil {
+			return fmt.Errorf("%w: restart the node, because a volume may have been mounted after its start: %s", consensus.ErrRefused, err.Error())
+		}
 		if prepared, err := n.directory.loadPreparedJoin(); err != nil {
 			return err
 		} else if prepared != nil && getJoinIdentity(prepared).EqualVT(identity) {
@@ -170,6 +173,9 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 		}
 		if current.fenced != nil && !request.HasComparedWrites {
 			return fmt.Errorf("%w: the fenced store may have writes that the cluster lacks, and the controller's release does not compare them; upgrade its node", consensus.ErrRefused)
+		}
+		if err := n.directory.prepareErasure(current.identity); err != nil {
+			return fmt.Errorf("%w: %s", consensus.ErrRefused, err.Error())
 		}
 		n.config.Logger.Info("erasing the damaged store")
 		// The marker comes first, because the controller keeps a fenced store that a partial erasure has made unreadable.

@@ -22,34 +22,80 @@ func isStoreLabel(name string) bool { return strings.HasPrefix(name, storeLabelP
 // errEmptySubdirectory is damage that a later start may not find, because a volume was not mounted yet.
 var errEmptySubdirectory = fmt.Errorf("the store's own directory is missing or empty: %w", disk.ErrCorrupt)
 
-func formatStoreLabel(identity *nodev1.Identity) string {
-	return fmt.Sprintf("%s%016x", storeLabelPrefix, identity.StoreId)
+func formatStoreLabel(storeID uint64) string {
+	return fmt.Sprintf("%s%016x", storeLabelPrefix, storeID)
 }
 
-// checkSubdirectories precedes any change of a store, so that half of one stays intact.
-func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
-	label := formatStoreLabel(identity)
-	isOtherLabel := func(name string) bool { return isStoreLabel(name) && name != label }
+// checkStoreLabels returns errEmptySubdirectory if a subdirectory has the label of a store outside storeIDs.
+func (d directory) checkStoreLabels(storeIDs ...uint64) error {
+	isOtherLabel := func(name string) bool {
+		return isStoreLabel(name) && !slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return name == formatStoreLabel(storeID) })
+	}
 	for _, subdirectory := range []string{LogName, TablesName} {
 		names, err := d.listSubdirectory(subdirectory)
 		if err != nil {
 			return err
 		}
-		path := d.joinPath(subdirectory)
 		if index := slices.IndexFunc(names, isOtherLabel); index >= 0 {
-			return fmt.Errorf("%s belongs to %s, expected %s: %w", path, names[index], label, errEmptySubdirectory)
-		}
-		if len(slices.DeleteFunc(names, isStoreLabel)) == 0 {
-			return fmt.Errorf("%s: %w", path, errEmptySubdirectory)
+			return fmt.Errorf("%s belongs to %s; restart the node with its own volume, or empty this one if no cluster needs it: %w",
+				d.joinPath(subdirectory), names[index], errEmptySubdirectory)
 		}
 	}
 	return nil
 }
 
+// checkSubdirectories precedes any change of a store, so that half of one stays intact.
+func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
+	if err := d.checkStoreLabels(identity.StoreId); err != nil {
+		return err
+	}
+	for _, subdirectory := range []string{LogName, TablesName} {
+		if names, err := d.listSubdirectory(subdirectory); err != nil {
+			return err
+		} else if len(slices.DeleteFunc(names, isStoreLabel)) == 0 {
+			return fmt.Errorf("%s: %w", d.joinPath(subdirectory), errEmptySubdirectory)
+		}
+	}
+	return nil
+}
+
+// prepareErasure returns an error if a subdirectory belongs to another store. If the identity file is unreadable, it accepts
+// the stores of the directory's topology, and removes their labels for eraseStore.
+func (d directory) prepareErasure(identity *nodev1.Identity) error {
+	if identity.ClusterId != 0 {
+		return d.checkStoreLabels(identity.StoreId)
+	}
+	var storeIDs []uint64
+	if topology, err := d.loadTopology(); err == nil {
+		storeIDs = listKnownStoreIDs(topology)
+	}
+	if err := d.checkStoreLabels(storeIDs...); err != nil {
+		return err
+	}
+	return errors.Join(d.removeStoreLabels(LogName), d.removeStoreLabels(TablesName))
+}
+
+func listKnownStoreIDs(topology *nodev1.Topology) []uint64 {
+	storeIDs := slices.Clone(topology.GetLostStoreIds())
+	for _, descriptor := range topology.GetNodes() {
+		storeIDs = append(append(storeIDs, descriptor.StoreId), descriptor.FormerStoreIds...)
+	}
+	return storeIDs
+}
+
+func (d directory) removeStoreLabels(subdirectory string) error {
+	names, err := d.listSubdirectory(subdirectory)
+	labels := slices.DeleteFunc(names, func(name string) bool { return !isStoreLabel(name) })
+	if err != nil || len(labels) == 0 {
+		return err
+	}
+	return directory{d.fs, d.joinPath(subdirectory)}.removeFiles(labels...)
+}
+
 // addStoreLabels follows the opening of the store, because a volume without a label may be another store's.
 func (d directory) addStoreLabels(identity *nodev1.Identity) error {
 	for _, subdirectory := range []string{LogName, TablesName} {
-		name := d.fs.PathJoin(subdirectory, formatStoreLabel(identity))
+		name := d.fs.PathJoin(subdirectory, formatStoreLabel(identity.StoreId))
 		found, err := d.hasFile(name)
 		if err == nil && !found {
 			err = disk.IgnoreFullDisk(createEmptyFile(d.fs, d.joinPath(name)))

@@ -18,6 +18,26 @@ func init() {
 			tests:        []testName{{"internal/backup", "TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard"}},
 		},
 		{
+			name:         "subdirectory_of_unknown_store_erased",
+			replacements: []replacement{{"internal/node/store_label.go", "d.checkStoreLabels(storeIDs...); err != nil", "d.checkStoreLabels(storeIDs...); false"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/no_identity")},
+		},
+		{
+			name:         "subdirectory_of_other_store_discarded",
+			replacements: []replacement{{"internal/node/directory.go", "d.checkStoreLabels(identity.StoreId); err != nil", "d.checkStoreLabels(identity.StoreId); false"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/discard_marker")},
+		},
+		{
+			name:         "erasure_accepted_with_other_subdirectory",
+			replacements: []replacement{{"internal/node/store_label.go", "return d.checkStoreLabels(identity.StoreId)", "return nil"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/own_identity")},
+		},
+		{
+			name:         "join_uses_subdirectory_with_files",
+			replacements: []replacement{{"internal/node/join.go", "checkSubdirectoriesAreEmpty(); err != nil", "checkSubdirectoriesAreEmpty(); false"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/mount_before_join")},
+		},
+		{
 			name:         "subdirectory_of_other_store_opened",
 			replacements: []replacement{{"internal/node/store_label.go", "isOtherLabel); index >= 0", "isOtherLabel); index < -1"}},
 			tests:        []testName{nameSimulationTest("TestStore_ServesAgainAfterAStartWithTheSubdirectoryOfAnotherStore/tables")},

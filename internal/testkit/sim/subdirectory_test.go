@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // A majority of a shard starts while the volume of one subdirectory is not mounted.
@@ -72,4 +76,83 @@ func TestStore_ServesAgainAfterAStartWithTheSubdirectoryOfAnotherStore(t *testin
 			})
 		})
 	}
+}
+
+func isInTables(path string) bool {
+	return strings.HasPrefix(path, dataDirectory+"/"+node.TablesName+"/")
+}
+
+// removeRootFiles deletes the files in a stopped node's data directory whose names start with prefix.
+func (n *simNode) removeRootFiles(prefix string) {
+	fs := n.getDisk().Mount()
+	names, err := fs.List(dataDirectory)
+	require.NoError(n.simulation.t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) && name != node.LogName && name != node.TablesName {
+			require.NoError(n.simulation.t, fs.RemoveAll(dataDirectory+"/"+name))
+		}
+	}
+}
+
+func TestRebuild_KeepsTheSubdirectoryOfAnotherCluster(t *testing.T) {
+	for _, name := range []string{"own_identity", "no_identity", "discard_marker", "mount_before_join"} {
+		t.Run(name, func(t *testing.T) {
+			runIdleCluster(t, newOptions(), func(s *simulation) {
+				machine, path := s.nodes[0], dataDirectory+"/"+node.TablesName
+				storeID := machine.requireStatus().Node.StoreId
+				s.monitor.allowDamage(machine)
+				machine.crashProcess(simdisk.ProcessCrash)
+				fs := machine.getDisk().Mount()
+				require.NoError(s.t, fs.RemoveAll(path))
+				switch name {
+				case "no_identity":
+					machine.removeRootFiles("")
+				case "discard_marker":
+					require.NoError(s.t, disk.ReplaceFile(fs, dataDirectory+"/discard", nil))
+				case "mount_before_join":
+					s.crashNodes(simdisk.ProcessCrash, s.nodes[1:]...)
+					require.NoError(s.t, fs.RemoveAll(dataDirectory))
+					machine.startProcess()
+					s.waitUntil(recoveryTimeout, "an empty node", func() error {
+						if status, _ := machine.getStatus(); status.GetState() != nodev1.NodeStatus_STATE_EMPTY {
+							return fmt.Errorf("the state is %s", status.GetState())
+						}
+						return nil
+					})
+				}
+				require.NoError(s.t, disk.MakeDirectory(fs, path))
+				for _, fileName := range []string{"store-0123456789abcdef", "000001.sst"} {
+					require.NoError(s.t, disk.ReplaceFile(fs, path+"/"+fileName, nil))
+				}
+				s.startNodes()
+				time.Sleep(unmountedDuration)
+				require.Len(s.t, machine.listFiles(isInTables), 2)
+				if name == "own_identity" {
+					require.Equal(s.t, storeID, machine.requireStatus().Node.StoreId)
+				}
+
+				machine.crashProcess(simdisk.ProcessCrash)
+				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(path))
+				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.LogName))
+				machine.startProcess()
+				machine.waitUntilRebuilt(storeID)
+			})
+		})
+	}
+}
+
+func TestRebuild_ErasesItsOwnSubdirectoriesWithoutAnIdentity(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		machine := s.nodes[0]
+		storeID := machine.requireStatus().Node.StoreId
+		s.monitor.allowDamage(machine)
+		machine.crashProcess(simdisk.ProcessCrash)
+		machine.removeRootFiles("identity")
+		crashed := machine.crashAtOperation(4, isInTables, simdisk.ProcessCrash)
+		machine.startProcess()
+		s.waitForEvent(crashed, "a crash during the erasure")
+		time.Sleep(time.Second)
+		machine.startProcess()
+		machine.waitUntilRebuilt(storeID)
+	})
 }
