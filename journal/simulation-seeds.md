@@ -138,7 +138,7 @@ A membership does not say when a placeholder was made, and an error there would 
 - They are half of the other voters together with those that the wait excludes, that have no marker either, and whose log segment the simulation has torn or whose disk it has unmounted.
 - Each of those excluded voters is in the same state, so none of them can become a witness.
 
-All checks follow as before, so a write that `trust-disks` loses fails the seed. The record lasts for the whole run, so it would not reveal a node that keeps reporting a torn frame after it has caught up.
+All checks follow as before, so a write that `trust-disks` loses fails the seed. The record is cleared whenever the cluster is healthy between two rounds of faults. At first it lasted for the whole run, and an independent check by a model found that it could excuse the wait of a node that had caught up since.
 
-Seed 401088 replays at `1f4478e`, and the later seeds 604400 and 610621 at `504bdeb`. They pass there with this operator. All five seeds are in `fixedSeeds`. `TestTornFrames_BesideALostStoreNeedAnOperatorOnlyIfTwoVotersHaveThem` builds the state, and
+Seed 401088 replays at `1f4478e`, and the later seeds 604400 and 610621 at `504bdeb`. They passed there with this operator, before it cleared its record. All five seeds are in `fixedSeeds`. `TestTornFrames_BesideALostStoreNeedAnOperatorOnlyIfTwoVotersHaveThem` builds the state, and
 `TestDocumentedWait_RequiresThatTheSimulationHasTornTheFrames` shows that the nodes' report alone is not enough.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -26,6 +27,18 @@ var nonWitnessPattern = regexp.MustCompile(`nodes \[([\d ]+)\] do not count`)
 func (n *simNode) hasInjectedTailFault() bool {
 	isSegment := func(path string) bool { return isLogFile(path) && strings.HasSuffix(path, ".segment") }
 	return n.wasUnmounted.Load() || slices.ContainsFunc(n.getDisk().ListTornPaths(), isSegment)
+}
+
+// clearFaultRecordsIfHealthy releases the monitor's reservations and resets hasInjectedTailFault, if every
+// replica has caught up. No fault may be injected during the call.
+func (s *simulation) clearFaultRecordsIfHealthy() {
+	if s.checkHealth() != nil {
+		return
+	}
+	for _, machine := range s.nodes {
+		machine.wasUnmounted.Store(false)
+		machine.getDisk().ClearTornPaths()
+	}
 }
 
 func (n *simNode) hasCurrentMarker(shard uint32) bool {
@@ -149,9 +162,17 @@ func TestTornFrames_BesideALostStoreNeedAnOperatorOnlyIfTwoVotersHaveThem(t *tes
 				if tornCount == 2 {
 					time.Sleep(5 * time.Second)
 					s.requireRefusal(key, s.getOtherNodes(lost)...)
+					s.clearFaultRecordsIfHealthy()
+					require.True(s.t, followers[0].hasInjectedTailFault())
 					defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
 				}
 				require.Equal(s.t, "acknowledged", s.readValue(key))
+				s.waitUntil(recoveryTimeout, "no record of a tail fault", func() error {
+					if s.clearFaultRecordsIfHealthy(); slices.ContainsFunc(s.nodes, (*simNode).hasInjectedTailFault) {
+						return errors.New("a node has a record")
+					}
+					return nil
+				})
 			})
 		})
 	}

@@ -78,7 +78,7 @@ func (s *simulation) runFaultSchedule(random *rand.Rand) {
 	defer runInBackground(s.ctx, s.writeExpiringRecords)()
 	for round, endTime := 0, time.Now().Add(faultDuration); time.Now().Before(endTime) && !s.t.Failed(); round++ {
 		time.Sleep(drawDuration(random, 3*timeUnit/2))
-		_ = s.checkHealth() // A success releases the monitor's reservations.
+		s.clearFaultRecordsIfHealthy()
 		if round == backupRound {
 			backup = rollbackTarget.getDisk().Clone()
 		}

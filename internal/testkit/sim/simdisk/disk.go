@@ -171,6 +171,13 @@ func (d *Disk) ListTornPaths() []string {
 	return slices.Clone(d.tornPaths)
 }
 
+// ClearTornPaths empties the result of ListTornPaths.
+func (d *Disk) ClearTornPaths() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.tornPaths = nil
+}
+
 // drawSurvivalPattern returns a predicate that selects a subset of unitCount
 // sectors or entries. Each unit is tested once.
 func (d *Disk) drawSurvivalPattern(unitCount int) func(index int) bool {
