@@ -4,8 +4,12 @@
 
 **How it showed.** One of seven disks was full, and another node was drained. One move waited for the full node, and the command with `--timeout 10s` still ran after 50 s. Without the full disk, it ended in 3 s.
 
-**Likely cause, by reading.** `WaitForMoves` counts received snapshot bytes as progress, and every failed installation adds to them. The planner does not check free space, so it keeps that destination.
+**Cause.** `WaitForMoves` counted received snapshot bytes as progress, and every failed installation adds to them. The planner does not check free space, so it keeps that destination.
 
-**Not fixed.** No fix was tried. The command could count only the bytes beyond a replica's furthest earlier attempt.
+**Fix.** The bytes of a node below its reserve do not count as progress. The move still waits for space.
 
-**Test.** `test/repro/drain_to_full_disk_ignores_timeout.py` is an expected failure. It depends on timing, and showed the bug in two of four runs.
+**Cost.** The command can time out during a long copy that a node just below its reserve still accepts. The copy continues.
+
+**Limit, by reading.** A destination that has space until each transfer fills it still shows progress during each attempt.
+
+**Test.** `TestCountSnapshotBytes_OmitsFullDisks`. On real processes, the command outlasted its timeout in three of four runs without the fix, and in none of seven with it.

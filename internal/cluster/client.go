@@ -300,6 +300,16 @@ func (c *Client) WaitForMoves(ctx context.Context, onProgress func(Progress)) er
 	})
 }
 
+// countSnapshotBytes sums the bytes that the nodes have received. It omits full disks, to which a transfer may repeat without end.
+func countSnapshotBytes(statuses map[uint32]*nodev1.NodeStatus) (byteCount uint64) {
+	for _, nodeStatus := range statuses {
+		if !nodeStatus.IsDiskFull() {
+			byteCount += nodeStatus.Counters["snapshot_received_bytes"]
+		}
+	}
+	return byteCount
+}
+
 // getProgress compares the plan with the memberships that the nodes report.
 func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 	plan, err := c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
@@ -309,10 +319,7 @@ func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 		return Progress{}, err
 	}
 	survey := pollTopology(ctx, plan.Topology, c.GetStatus)
-	var progress Progress
-	for _, nodeStatus := range survey.Statuses {
-		progress.stepCount += nodeStatus.Counters["snapshot_received_bytes"]
-	}
+	progress := Progress{stepCount: countSnapshotBytes(survey.Statuses)}
 	for id, desired := range plan.Topology.Shards {
 		membership, target := survey.Shards[id].Membership, plan.Targets[uint32(id)]
 		if target != nil {

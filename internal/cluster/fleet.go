@@ -34,7 +34,7 @@ func (c *Client) CheckDrained(ctx context.Context, nodeIDs []uint32) error {
 	return nil
 }
 
-// WaitForAdoption waits until none of the nodes at addresses is dead, so that the plan has their moves.
+// WaitForAdoption waits until none of the nodes at addresses is dead or has an unadopted store, so that the plan has their moves.
 // It fails for a directory that only AcceptReplacement accepts.
 func (c *Client) WaitForAdoption(ctx context.Context, addresses []string) error {
 	// The topology has the addresses that the nodes advertise. One that does not answer is assumed to advertise the given one.
@@ -60,6 +60,10 @@ func (c *Client) WaitForAdoption(ctx context.Context, addresses []string) error 
 			}
 			if descriptor.State == nodev1.NodeDescriptor_STATE_DEAD {
 				return fmt.Errorf("node %d at %s is still dead for the controller", descriptor.Id, descriptor.ClientAddress)
+			}
+			// The controller may yet mark such a node dead, which cancels its moves.
+			if nodeStatus := survey.Statuses[descriptor.Id]; nodeStatus != nil && nodeStatus.Node.GetStoreId() != descriptor.StoreId {
+				return fmt.Errorf("the controller has not adopted the store of node %d at %s", descriptor.Id, descriptor.ClientAddress)
 			}
 		}
 		return nil

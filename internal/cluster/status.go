@@ -294,7 +294,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 		node.Problem = cmp.Or(node.Problem, "the controller has not recorded the new location of the data directory yet")
 	}
 	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason
-	node.FreeBytes, node.IsDiskFull = reported.FreeBytes, reported.FreeBytes < reported.ReserveBytes
+	node.FreeBytes, node.IsDiskFull = reported.FreeBytes, reported.IsDiskFull()
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
 	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
 	for _, replica := range reported.Replicas {

@@ -156,7 +156,7 @@ func (c *Client) getChecksum(ctx context.Context, nodeID, shardID uint32, index 
 	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
 	checksum, err := c.GetNode(descriptor.ClientAddress).GetChecksum(ctx, &nodev1.GetChecksumRequest{ShardId: shardID, Index: index})
-	if nodeStatus.FreeBytes < nodeStatus.ReserveBytes {
+	if nodeStatus.IsDiskFull() {
 		// A replica on a full disk may get no entries, so it would not reach a later index either.
 		err = retry.MarkPermanent(err)
 	}

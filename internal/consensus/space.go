@@ -19,7 +19,7 @@ const (
 
 // spaceView is the result of UpdateSpace.
 type spaceView struct {
-	hasLowMember, lacksSpace, isOutOfSpace, isExcluded bool
+	hasLowMember, lacksSpace, isOutOfSpace, isExcluded, isLocalNodeLow bool
 }
 
 // exclusion is a leader's state of a member that is excluded, and zero for any other.
@@ -60,7 +60,7 @@ func (g *Group) UpdateSpace(ownFlags transport.Flags) {
 	canExclude, lacksSpace := hasMajorityWithout(transport.FlagOutOfSpace), hasLowMember && !hasMajorityWithout(transport.FlagLowOnSpace)
 	// No exclusion begins in a shard that has stopped growing, whose members dip into their reserves as they rewrite it.
 	isExcluded := canExclude && ownFlags&transport.FlagOutOfSpace != 0 && (g.space.isExcluded || !lacksSpace)
-	g.space = spaceView{hasLowMember, lacksSpace, lacksSpace && !canExclude, isExcluded}
+	g.space = spaceView{hasLowMember, lacksSpace, lacksSpace && !canExclude, isExcluded, ownFlags&transport.FlagLowOnSpace != 0}
 	for index := range g.members {
 		if follower := &g.members[index]; g.leader != nil && follower.throttled && canExclude && hasFlag(follower, transport.FlagOutOfSpace) {
 			g.tickExclusion(follower)

@@ -19,6 +19,21 @@ func init() {
 			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites/full_disk_leaves")},
 		},
 		{
+			name:         "removal_counts_full_leader",
+			replacements: []replacement{{"internal/consensus/membership.go", "!g.space.isLocalNodeLow || g.space.lacksSpace", "true"}},
+			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain")},
+		},
+		{
+			name:         "refused_removal_blocks_move",
+			replacements: []replacement{{"internal/cluster/planner/shard.go", "if p.isMoveBlockedByFullDisk(id) {", "if false {"}},
+			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain")},
+		},
+		{
+			name:         "add_ignores_unadopted_store",
+			replacements: []replacement{{"internal/cluster/fleet.go", "nodeStatus.Node.GetStoreId() != descriptor.StoreId", "false"}},
+			tests:        []testName{nameSimulationTest("TestAdd_WaitsForTheNewStoreOfADrainedNode")},
+		},
+		{
 			name:         "late_poll_replaces_store",
 			replacements: []replacement{{"internal/cluster/reconciler.go", "update == nil && planner.NeedsRebuild(poll.Status)", "false"}},
 			tests:        []testName{nameSimulationTest("TestAdoption_UsesNoAnswerFromBeforeTheStoreReturned")},

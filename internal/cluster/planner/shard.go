@@ -207,8 +207,30 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		remaining := p.getRemainingNodes(id)
 		return ask(TransferLeadership, remaining[shard.failureCount%len(remaining)])
 	} else if surplusID != 0 {
+		if p.isMoveBlockedByFullDisk(id) {
+			step, isReady := p.planMove(id, repaired, learnerCounts, ask)
+			if isReady && (step.Kind == AddLearner || step.Kind == Promote) && !p.nodes[step.NodeID].status.IsDiskFull() {
+				return step, true
+			}
+		}
 		return ask(RemoveMember, surplusID)
 	}
+	return p.planMove(id, repaired, learnerCounts, ask)
+}
+
+// isMoveBlockedByFullDisk reports whether a move's step is tried in place of a surplus voter's removal. The leader refuses that
+// removal while the majority would need a full disk, which only the move replaces. Each gets one attempt per member in turn.
+func (p *Planner) isMoveBlockedByFullDisk(id uint32) bool {
+	shard := &p.shards[id]
+	return shard.failureCount/len(shard.membership.Members)%2 == 1 && slices.ContainsFunc(p.getRemainingNodes(id), func(nodeID uint32) bool {
+		return p.nodes[nodeID].status.IsDiskFull() && !slices.Contains(p.getDesiredNodes(id), nodeID)
+	})
+}
+
+// planMove returns the next step that gives a voter to one of repaired, or else to one of the desired nodes.
+func (p *Planner) planMove(id uint32, repaired []uint32, learnerCounts map[uint32]int, ask func(Kind, uint32) (Action, bool)) (Action, bool) {
+	shard := &p.shards[id]
+	desired, members := p.getDesiredNodes(id), shard.membership.GetMembers()
 	if p.proposeExchange(id) != nil {
 		return Action{}, false
 	}

@@ -128,3 +128,27 @@ func TestAdoption_UsesNoAnswerFromBeforeTheStoreReturned(t *testing.T) {
 		})
 	}
 }
+
+func TestAdd_WaitsForTheNewStoreOfADrainedNode(t *testing.T) {
+	options := newOptions()
+	// The node never becomes dead, so only its store can prolong the wait.
+	options.nodeCount, options.shardCount, options.replacementDelay = 6, 1, time.Hour
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		drained := s.nodes[5]
+		require.NoError(s.t, s.drainNode(recoveryTimeout, drained))
+		require.NoError(s.t, s.runAsOperator(s.ctx, 2*recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+			require.NoError(s.t, admin.WaitForMoves(ctx, func(cluster.Progress) {}))
+			drained.reserveDamage()
+			drained.loseDisk()
+			drained.startProcess()
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(s.t, s.addNodes(recoveryTimeout, drained.getClientAddress()))
+			require.NoError(s.t, admin.WaitForAdoption(ctx, []string{drained.getClientAddress()}))
+			descriptor := planner.FindNode(admin.GetTopology(), drained.id)
+			require.Equal(s.t, nodev1.NodeDescriptor_STATE_ACTIVE, descriptor.State)
+			require.Equal(s.t, drained.requireStatus().Node.StoreId, descriptor.StoreId)
+			return nil
+		}))
+	})
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 )
 
 func TestReplicaCount_ThatRisesDuringAReductionToOneIsReached(t *testing.T) {
@@ -43,16 +45,17 @@ func TestReplicaCount_ThatRisesDuringAReductionToOneIsReached(t *testing.T) {
 	}
 }
 
-func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
-	fillDisks := func(_ *simulation, machines []*simNode) {
-		// A node first frees its log, in several steps.
-		for range 10 {
-			for _, machine := range machines {
-				machine.fillDisk(16 << 10)
-			}
-			time.Sleep(time.Second)
+func fillDisks(_ *simulation, machines []*simNode) {
+	// A node first frees its log, in several steps.
+	for range 10 {
+		for _, machine := range machines {
+			machine.fillDisk(16 << 10)
 		}
+		time.Sleep(time.Second)
 	}
+}
+
+func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
 	for name, test := range map[string]struct {
 		inject func(*simulation, []*simNode)
 		// keptCount of the two faulty nodes are in the new placement.
@@ -93,4 +96,53 @@ func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain(t *testing.T) {
+	options := newOptions()
+	// Five nodes remain active, so that the metadata group keeps its size.
+	options.nodeCount, options.shardCount = 10, 1
+	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
+		s.stopWorkload()
+		topology := s.waitUntilBalanced().topology.CloneVT()
+		oldIDs := slices.Clone(topology.Shards[testedShard].NodeIds)
+		topology.ReplicaCount = 3
+		keptIDs := placement.Rebalance(topology)[testedShard].NodeIds
+		keptIDs = slices.DeleteFunc(keptIDs, func(id uint32) bool { return id == leader.id })
+		require.Len(s.t, keptIDs, 2)
+		fillDisks(s, []*simNode{leader, s.nodes[keptIDs[0]-1]})
+		// Just below its reserve, a node still leads. It may first free space, or run out of it and hand over.
+		s.waitUntil(10*time.Minute, "a leader with a full disk", func() error {
+			status := leader.requireStatus()
+			if findReplica(status, testedShard).IsLeader {
+				leader.fillDisk(int64(status.ReserveBytes) * 7 / 8)
+			} else {
+				leader.fillDisk(128 << 10)
+			}
+			time.Sleep(5 * time.Second)
+			if status = leader.requireStatus(); !status.IsDiskFull() || !findReplica(status, testedShard).IsLeader {
+				return fmt.Errorf("the node has status %v", status)
+			}
+			return nil
+		})
+		s.setReplicaCount(3)
+		time.Sleep(10 * time.Second)
+		require.NoError(s.t, s.writeToAllShards())
+
+		s.mayHaveDrains.Store(true)
+		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: oldIDs})
+		}))
+		s.waitUntil(recoveryTimeout, "no replica on a drained node", func() error {
+			for _, id := range oldIDs {
+				if replica := findReplica(s.nodes[id-1].requireStatus(), testedShard); replica != nil {
+					return fmt.Errorf("node %d has %v", id, replica)
+				}
+			}
+			return s.writeToAllShards()
+		})
+		s.healAll()
+		require.NoError(s.t, s.cancelDrains())
+		s.setReplicaCount(5)
+	})
 }

@@ -54,3 +54,6 @@ func (x *Topology) CheckStoreIsCurrent(nodeID uint32, storeID uint64) error {
 func (x *Topology) FencesStore(nodeID uint32, storeID uint64) bool {
 	return len(x.GetLostStoreIds()) > 0 && x.CheckStoreIsCurrent(nodeID, storeID) != nil
 }
+
+// IsDiskFull reports whether the node's free space is below its reserve.
+func (x *NodeStatus) IsDiskFull() bool { return x.GetFreeBytes() < x.GetReserveBytes() }
