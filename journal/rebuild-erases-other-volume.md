@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- `EraseStore` refuses a label other than the identity's. Without a readable identity, it accepts the stores that the directory's topology names, and removes their labels before it writes the marker.
+- `EraseStore` refuses a label other than those of the node's own stores, and removes those before it writes the marker.
 - So with a marker, any label but the identity's belongs to another store. A start then deletes nothing, and reports `damaged`. A store that is being created has no label yet.
 - A join checks again that both subdirectories are empty.
 
@@ -16,7 +16,7 @@ Each rule only refuses a deletion, on a node that is not serving. Every earlier 
 
 **Rejected.** A cluster ID in the label does not help a node without an identity.
 
-**Cost.** A node with another store's volume waits for an operator. So does one that has lost both `identity` and `topology` but kept a subdirectory, because it cannot tell whose that is. The controller's topology in `EraseStoreRequest` could decide that case; it has not been tried.
+**Cost.** A node with another store's volume waits for an operator. At first, so did [some with their own](own-volume-blocks-rebuild.md).
 
 **Limit.** A volume that only earlier releases have used has no label, and is still erased.
 

@@ -297,7 +297,9 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 	case planner.SetTopology:
 		_, err = node.SetTopology(ctx, action.Topology)
 	case planner.EraseStore:
-		_, err = node.EraseStore(ctx, &nodev1.EraseStoreRequest{StoreId: action.StoreID, HasComparedWrites: true})
+		_, err = node.EraseStore(ctx, &nodev1.EraseStoreRequest{
+			StoreId: action.StoreID, HasComparedWrites: true, NodeStoreIds: append([]uint64{action.Recipient.StoreId}, action.Recipient.FormerStoreIds...),
+		})
 	default:
 		panic(fmt.Sprintf("unknown action %q", action.Kind))
 	}

@@ -174,7 +174,7 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 		if current.fenced != nil && !request.HasComparedWrites {
 			return fmt.Errorf("%w: the fenced store may have writes that the cluster lacks, and the controller's release does not compare them; upgrade its node", consensus.ErrRefused)
 		}
-		if err := n.directory.prepareErasure(current.identity); err != nil {
+		if err := n.directory.prepareErasure(append([]uint64{request.StoreId}, request.NodeStoreIds...)); err != nil {
 			return fmt.Errorf("%w: %s", consensus.ErrRefused, err.Error())
 		}
 		n.config.Logger.Info("erasing the damaged store")

@@ -59,28 +59,13 @@ func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
 	return nil
 }
 
-// prepareErasure returns an error if a subdirectory belongs to another store. If the identity file is unreadable, it accepts
-// the stores of the directory's topology, and removes their labels for eraseStore.
-func (d directory) prepareErasure(identity *nodev1.Identity) error {
-	if identity.ClusterId != 0 {
-		return d.checkStoreLabels(identity.StoreId)
-	}
-	var storeIDs []uint64
-	if topology, err := d.loadTopology(); err == nil {
-		storeIDs = listKnownStoreIDs(topology)
-	}
+// prepareErasure returns an error if a subdirectory belongs to a store outside storeIDs.
+// Otherwise it removes the labels, because eraseStore accepts only that of the identity.
+func (d directory) prepareErasure(storeIDs []uint64) error {
 	if err := d.checkStoreLabels(storeIDs...); err != nil {
 		return err
 	}
 	return errors.Join(d.removeStoreLabels(LogName), d.removeStoreLabels(TablesName))
-}
-
-func listKnownStoreIDs(topology *nodev1.Topology) []uint64 {
-	storeIDs := slices.Clone(topology.GetLostStoreIds())
-	for _, descriptor := range topology.GetNodes() {
-		storeIDs = append(append(storeIDs, descriptor.StoreId), descriptor.FormerStoreIds...)
-	}
-	return storeIDs
 }
 
 func (d directory) removeStoreLabels(subdirectory string) error {

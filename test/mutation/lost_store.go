@@ -29,7 +29,7 @@ func init() {
 		},
 		{
 			name:         "erasure_accepted_with_other_subdirectory",
-			replacements: []replacement{{"internal/node/store_label.go", "return d.checkStoreLabels(identity.StoreId)", "return nil"}},
+			replacements: []replacement{{"internal/node/join.go", "request.NodeStoreIds...)); err != nil", "request.NodeStoreIds...)); false"}},
 			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/own_identity")},
 		},
 		{

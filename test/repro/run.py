@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the scripts of expected-failures.txt against a build of the checkout, and prints each result.
 
-Run it as root from the repository's root: each script gets its own network namespace and temporary directory.
+Run it as root from the repository's root: each script gets its own network and mount namespaces and temporary directory.
 A script exits with 1 while its bug shows, with 0 if it does not, and with 2 if its own setup failed.
 This program fails only if a script that is marked as deterministic passes.
 """
@@ -39,7 +39,7 @@ def read_expected_failures() -> list[ExpectedFailure]:
 def run_script(script: ExpectedFailure, binary: pathlib.Path) -> bool:
     """Returns whether the script passed unexpectedly."""
     log_path, start_time = OUTPUT_DIRECTORY / ("".join([script.name, *script.arguments]) + ".log"), time.monotonic()
-    command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, "-B", SCRIPT_DIRECTORY / f"{script.name}.py", *script.arguments]
+    command = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable, "-B", SCRIPT_DIRECTORY / f"{script.name}.py", *script.arguments]
     with tempfile.TemporaryDirectory(prefix="repro-", ignore_cleanup_errors=True) as directory, log_path.open("w") as log:
         environment = {**os.environ, "ONELOG_BINARY": str(binary), "TMPDIR": directory}
         process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, stdin=subprocess.DEVNULL, start_new_session=True)

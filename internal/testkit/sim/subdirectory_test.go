@@ -156,3 +156,30 @@ func TestRebuild_ErasesItsOwnSubdirectoriesWithoutAnIdentity(t *testing.T) {
 		machine.waitUntilRebuilt(storeID)
 	})
 }
+
+func TestRebuild_ErasesTheSubdirectoriesOfTheNodesOwnStores(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		machine := s.nodes[0]
+		firstStoreID := machine.requireStatus().Node.StoreId
+		s.monitor.allowDamage(machine)
+		machine.crashProcess(simdisk.ProcessCrash)
+		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.LogName))
+		machine.startProcess()
+		machine.waitUntilRebuilt(firstStoreID)
+
+		secondStoreID := machine.requireStatus().Node.StoreId
+		s.monitor.allowDamage(machine)
+		machine.crashProcess(simdisk.ProcessCrash)
+		formerLabel := fmt.Sprintf("%s/%s/store-%016x", dataDirectory, node.LogName, firstStoreID)
+		require.NoError(s.t, disk.ReplaceFile(machine.getDisk().Mount(), formerLabel, nil))
+		machine.startProcess()
+		machine.waitUntilRebuilt(secondStoreID)
+
+		thirdStoreID := machine.requireStatus().Node.StoreId
+		s.monitor.allowDamage(machine)
+		machine.crashProcess(simdisk.ProcessCrash)
+		machine.removeRootFiles("")
+		machine.startProcess()
+		machine.waitUntilRebuilt(thirdStoreID)
+	})
+}

@@ -2917,8 +2917,10 @@ type EraseStoreRequest struct {
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	// The caller has checked that the cluster has every write of the store. A fenced store requires it.
 	HasComparedWrites bool `protobuf:"varint,60,opt,name=has_compared_writes,json=hasComparedWrites,proto3" json:"has_compared_writes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's current and former stores in the topology. A subdirectory with the label of one may be erased.
+	NodeStoreIds  []uint64 `protobuf:"fixed64,61,rep,packed,name=node_store_ids,json=nodeStoreIds,proto3" json:"node_store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EraseStoreRequest) Reset() {
@@ -2963,6 +2965,13 @@ func (x *EraseStoreRequest) GetHasComparedWrites() bool {
 		return x.HasComparedWrites
 	}
 	return false
+}
+
+func (x *EraseStoreRequest) GetNodeStoreIds() []uint64 {
+	if x != nil {
+		return x.NodeStoreIds
+	}
+	return nil
 }
 
 type TrustDiskRequest struct {
@@ -4359,10 +4368,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"membership\x18\x02 \x01(\v2\x1a.onelog.node.v1.MembershipR\n" +
 	"membership\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"^\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x84\x01\n" +
 	"\x11EraseStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12.\n" +
-	"\x13has_compared_writes\x18< \x01(\bR\x11hasComparedWrites\"J\n" +
+	"\x13has_compared_writes\x18< \x01(\bR\x11hasComparedWrites\x12$\n" +
+	"\x0enode_store_ids\x18= \x03(\x06R\fnodeStoreIds\"J\n" +
 	"\x10TrustDiskRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\"R\n" +

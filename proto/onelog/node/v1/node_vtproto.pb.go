@@ -847,6 +847,11 @@ func (m *EraseStoreRequest) CloneVT() *EraseStoreRequest {
 	r := new(EraseStoreRequest)
 	r.StoreId = m.StoreId
 	r.HasComparedWrites = m.HasComparedWrites
+	if rhs := m.NodeStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NodeStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2584,6 +2589,15 @@ func (this *EraseStoreRequest) EqualVT(that *EraseStoreRequest) bool {
 	}
 	if this.HasComparedWrites != that.HasComparedWrites {
 		return false
+	}
+	if len(this.NodeStoreIds) != len(that.NodeStoreIds) {
+		return false
+	}
+	for i, vx := range this.NodeStoreIds {
+		vy := that.NodeStoreIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5617,6 +5631,17 @@ func (m *EraseStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NodeStoreIds) > 0 {
+		for iNdEx := len(m.NodeStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodeStoreIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.HasComparedWrites {
 		i--
 		if m.HasComparedWrites {
@@ -7628,6 +7653,9 @@ func (m *EraseStoreRequest) SizeVT() (n int) {
 	}
 	if m.HasComparedWrites {
 		n += 3
+	}
+	if len(m.NodeStoreIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.NodeStoreIds)*8)) + len(m.NodeStoreIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14474,6 +14502,58 @@ func (m *EraseStoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasComparedWrites = bool(v != 0)
+		case 61:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.NodeStoreIds = append(m.NodeStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.NodeStoreIds) == 0 {
+					m.NodeStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.NodeStoreIds = append(m.NodeStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23328,6 +23408,58 @@ func (m *EraseStoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasComparedWrites = bool(v != 0)
+		case 61:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.NodeStoreIds = append(m.NodeStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.NodeStoreIds) == 0 {
+					m.NodeStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.NodeStoreIds = append(m.NodeStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
