@@ -8,3 +8,6 @@ After the fixes of format version 4, CI reported two mutations as undetected. I 
 | `revoked_replica_activates` | The two `TestFormerStores_GiveNoAnswerFromOldCopies` tests | `TestFormerStores_StopServingWhenTheyLearnOfTheirRemoval`. The mutation now removes only the check at activation, and not the deactivation too |
 
 With four schedules each, one more mutation was missed once: `new_replicas_take_the_reserve` with `REPLAY_SEED=3`.
+
+CI later missed `earlier_recovery_wins`: the later recovery continued although its version was lower. Whether the schedule or another fence decided that was not traced.
+The test now also asserts that the second topology version supersedes the first.

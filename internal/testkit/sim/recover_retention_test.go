@@ -86,12 +86,15 @@ func TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes(t *testing.T) {
 			s.setReplicaCount(2)
 			s.setReplicaCount(5)
 		}
+		firstVersion := first[0].requireStatus().TopologyVersion
 		s.crashNodes(simdisk.ProcessCrash, first...)
 		s.monitor.allowRecovery()
 		for _, machine := range second {
 			machine.startProcess()
 		}
 		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.getOtherNodes(second...)...))
+		secondVersion := second[0].requireStatus().TopologyVersion
+		require.True(s.t, planner.IsSuperseded(firstVersion, secondVersion), "topology version %d does not supersede %d", secondVersion, firstVersion)
 		s.setReplicaCount(2)
 		s.applyOnAny(newPut(key, "new"), second...)
 		s.setReplicaCount(5)
