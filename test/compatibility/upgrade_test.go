@@ -27,7 +27,7 @@ import (
 )
 
 // releasedCommits has the released commits of each format version, from 1, which is release 1.0.0.
-var releasedCommits = [][]string{{"9f1453e"}, {"cd3bed9"}, {"1e4daa5"}, {"651ab25", "504bdeb"}}
+var releasedCommits = [][]string{{"9f1453e"}, {"cd3bed9"}, {"1e4daa5"}, {"651ab25", "504bdeb", "a6236d2"}}
 
 // firstReleaseInFlight keeps two benches and a Load below the 32 requests per shard that release 1.0.0
 // always admits. Beyond them, that release refuses requests as overload when its disk stalls.
@@ -113,7 +113,10 @@ func TestExternalUpgrade_RollsFromEachReleaseUnderLoad(t *testing.T) {
 	for index, commits := range releasedCommits {
 		version := uint32(index + 1)
 		for _, commit := range commits {
-			t.Run(fmt.Sprintf("v%d_%s", version, commit), func(t *testing.T) { requireRollingUpgrade(t, buildReleasedBinary(t, commit), version) })
+			t.Run(fmt.Sprintf("v%d_%s", version, commit), func(t *testing.T) {
+				t.Parallel()
+				requireRollingUpgrade(t, buildReleasedBinary(t, commit), version)
+			})
 		}
 	}
 }
