@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // requireCallAges checks the local attempt of node 2, and the one that it has forwarded.
@@ -56,6 +58,38 @@ func TestStream_AddsTheDelayOfABatchToItsCallAge(t *testing.T) {
 			} else {
 				requireCallAges(t, c, age+delay)
 			}
+		})
+	}
+}
+
+// A sender without timeouts does not correct sent_at_ms after a suspension, and takes "abandoned" for an overload.
+func TestStream_RefusesADelayedCallWithoutTimeoutAndDrains(t *testing.T) {
+	for delay, isRefused := range map[time.Duration]bool{minRetryDuration / 2: false, 2 * minRetryDuration: true} {
+		runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+			exchangeOne := func(stream rpc.RequestStream, batch *onelogv1.RequestBatch) *onelogv1.ResponseBatch {
+				require.NoError(t, stream.SendFrame(encodeFrame(batch)))
+				received, err := stream.Recv()
+				require.NoError(t, err)
+				require.Len(t, received.Responses, 1)
+				return received
+			}
+			stream, first, delayed := open(t.Context(), 2), newBatch(request.Get, 1), newIdempotentBatch(time.Minute, 0)
+			first.SentAtMs, delayed.SentAtMs, delayed.Requests[0].RetryDeadlineMs = 1+uint64(delay.Milliseconds()), 1, 1
+			exchangeOne(stream, first)
+			if !isRefused {
+				require.False(t, exchangeOne(stream, delayed).Draining)
+				requireCallAges(t, c, delay)
+				return
+			}
+			// A refusal does not reset the estimate, because the next batch may have been held too.
+			for range 2 {
+				received := exchangeOne(stream, delayed)
+				require.Equal(t, request.NotApplied, received.Responses[0].Outcome)
+				require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, received.Responses[0].Error.Code)
+				require.True(t, received.Draining)
+			}
+			require.Empty(t, c.TakeWrites())
+			require.Equal(t, request.Applied, exchangeOne(open(t.Context(), 2), delayed).Responses[0].Outcome)
 		})
 	}
 }

@@ -217,6 +217,7 @@ func (f *framedConnection) endInput(failure error) {
 func (f *framedConnection) HandleNotification() {
 	if f.server.draining.Err() != nil && !f.hasAnnouncedDrain {
 		f.hasAnnouncedDrain = true
+		f.queue.isDraining.Store(true)
 		f.queue.requestPong()
 	}
 	f.sendResponses()
@@ -270,7 +271,7 @@ func (f *framedConnection) setOutputBlocked(isBlocked bool) {
 }
 
 func (f *framedConnection) encodeMessage() {
-	batch := onelogv1.ResponseBatch{Draining: f.hasAnnouncedDrain, NodeId: f.unsentNodeID}
+	batch := onelogv1.ResponseBatch{Draining: f.queue.isDraining.Load(), NodeId: f.unsentNodeID}
 	f.unsentNodeID = 0
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
 	size := rpc.FrameHeaderSize + batch.SizeVT()

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -32,6 +33,8 @@ type responseQueue struct {
 	trigger    sendTrigger
 	// emptied wakes a receiver that waits for capacity.
 	emptied chan struct{}
+	// isDraining asks the client, with each further message, to close its side of the stream.
+	isDraining atomic.Bool
 
 	mutex  sync.Mutex
 	queued queuedResponses

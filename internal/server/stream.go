@@ -59,7 +59,8 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 		select {
 		case <-ready:
 		case <-draining:
-			batch.Draining, draining = true, nil
+			draining = nil
+			queue.isDraining.Store(true)
 			queue.requestPong()
 		case err := <-failures:
 			return err
@@ -67,7 +68,7 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 			return status.FromContextError(ctx.Err()).Err()
 		}
 		taken := queue.takeResponses(responses[:0])
-		responses = taken.responses
+		responses, batch.Draining = taken.responses, queue.isDraining.Load()
 		s.metrics.stream.countResponses(responses...)
 		for ; len(taken.responses) > 0 || taken.needsPong; taken.needsPong = false {
 			err := sender.waitUntilWritten()
@@ -173,17 +174,22 @@ func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure 
 		return failure
 	}
 	coverUndatedRetries(e.message)
-	isDatedBySender, transitDelay := e.message.RetryDeadlineMs != 0, time.Duration(0)
-	// Only a sender with timeouts corrects sent_at_ms after a suspension. Any other would be refused for hours.
-	if e.arrival = r.arrival; !isDatedBySender || e.message.TimeoutMs != 0 {
-		e.arrivedAt, transitDelay = min(e.arrivedAt, e.batch.sentAt), now-e.batch.sentAt
-	}
+	isDatedBySender := e.message.RetryDeadlineMs != 0
+	e.arrival = r.arrival
+	e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)
 	e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)
-	if e.updateCallAge(e.message, now); isDatedBySender {
-		if failure = e.checkDelay(e.message, transitDelay); failure.GetReason() == request.ReasonAbandoned {
-			r.server.config.Node.CountRefusal(request.ReasonAbandoned)
-		}
+	if e.updateCallAge(e.message, now); !isDatedBySender {
+		return nil
 	}
+	if failure = e.checkDelay(e.message, now-e.batch.sentAt); failure.GetReason() != request.ReasonAbandoned {
+		return failure
+	}
+	if e.message.TimeoutMs == 0 {
+		// Only a sender with timeouts corrects sent_at_ms after a suspension. Any other needs a new stream, which has a new estimate.
+		r.queue.isDraining.Store(true)
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", failure.Message)
+	}
+	r.server.config.Node.CountRefusal(request.ReasonAbandoned)
 	return failure
 }
 

@@ -35,6 +35,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/server", "TestHTTP_CountsTheRetryDeadlineFromTheHeaders"}},
 	},
 	{
+		name:         "delay_counts_only_with_timeout",
+		replacements: []replacement{{"internal/server/stream.go", "e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)", "if e.message.TimeoutMs != 0 {\ne.arrivedAt = min(e.arrivedAt, e.batch.sentAt)\n}"}},
+		tests:        []testName{{"internal/server", "TestStream_RefusesADelayedCallWithoutTimeoutAndDrains"}},
+	},
+	{
 		name:         "router_ignores_local_attempt",
 		replacements: []replacement{{"internal/router/call.go", "if !found {", "if !found || true {"}},
 		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},

@@ -6,7 +6,7 @@ Expected: the counter is 1. With --control, the clocks are never ahead. The firs
 
   first-batch     the first batch of a stream is held (the default)
   earlier-client  the command line of release 651ab25 is paused
-  no-timeout      a later batch is held whose request has no timeout_ms
+  no-timeout      a later batch is held whose request has no timeout_ms, which the node measures too
   later-batch     a later batch of a stream is held, which the node measures
   node            a node is paused with an HTTP request and misses the restart, which it measures
 

@@ -1553,7 +1553,7 @@ type RequestBatch struct {
 	// Answer ERROR_CODE_NOT_LEADER instead of forwarding.
 	DisableForwarding bool `protobuf:"varint,2,opt,name=disable_forwarding,json=disableForwarding,proto3" json:"disable_forwarding,omitempty"`
 	// Optional: the sender's monotonic clock, with any origin. By how much later than
-	// the stream's fastest batch this one arrives counts against its timeouts.
+	// the stream's fastest batch this one arrives counts against its timeouts and call ages.
 	SentAtMs      uint64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1613,8 +1613,8 @@ func (x *RequestBatch) GetSentAtMs() uint64 {
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	// The node is stopping. Close the sending side, and the node answers all
-	// earlier requests before it ends the stream.
+	// The node is stopping, or has refused a late request without a timeout. Close the sending
+	// side and use a new stream. The node answers all earlier requests before it ends this one.
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The Routing.Node.id of the sender, in the first batch of a stream. Older releases omit it.
 	NodeId        uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
