@@ -390,6 +390,23 @@ var mutations = append([]mutation{
 		tests:        []testName{{"internal/consensus", "TestElection_LosesNoWriteWhenCandidateLosesItsUnsyncedTerm"}, randomFaultsTest},
 	},
 	{
+		name: "grant_vote_before_sync",
+		replacements: []replacement{{"internal/consensus/ready.go", "_ = g.library.Step(response)", `_ = g.library.Step(response)
+			} else if response.GetType() == raftpb.MsgVoteResp && response.GetTo() != g.id {
+				g.sendToReplica(convertOutput(response))`}},
+		tests: []testName{nameConsensusTest("TestElection_HasOneLeaderPerTermWhenVoterLosesPower/unsynced")},
+	},
+	{
+		name:         "vote_lost_at_start",
+		replacements: []replacement{{"internal/consensus/group.go", "g.term = g.hardState.Term", "g.term, g.hardState.Vote = g.hardState.Term, 0"}},
+		tests:        []testName{nameConsensusTest("TestElection_HasOneLeaderPerTermWhenVoterLosesPower/synced")},
+	},
+	{
+		name:         "vote_not_logged_in_known_term",
+		replacements: []replacement{{"internal/storage/logstore/writer.go", " && tail.vote == r.state.Vote", ""}},
+		tests:        []testName{{"internal/storage/logstore", "TestOpen_RecoversAVoteInAnUnchangedTerm"}},
+	},
+	{
 		name:         "append_without_log_matching",
 		replacements: []replacement{{"internal/consensus/storage.go", " && term == c.terms[len(c.terms)-1].Term", ""}},
 		tests:        []testName{{"internal/consensus", "TestFollower_RejectsAppendAfterAnEntryOfAnotherTerm"}},

@@ -91,6 +91,24 @@ func TestSubmit_FailsStoreWithoutDamagingLogWhenRecordIsInvalid(t *testing.T) {
 	}
 }
 
+// A replica can learn a term before it votes in it, so the vote can be the only field that changes.
+func TestOpen_RecoversAVoteInAnUnchangedTerm(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		h.batch.Reset(1, 1, HardState{Term: 1}, 0, 0)
+		h.batch.Append(1, HardState{Term: 2}, nil)
+		h.commit()
+		expected := HardState{Term: 2, Vote: 3}
+		h.batch.Append(1, expected, nil)
+		h.commit()
+		h.crash(simdisk.PowerLoss)
+
+		store, err := h.tryOpen()
+		require.NoError(t, err)
+		defer store.Close()
+		require.Equal(t, expected, store.GetShards()[1].HardState)
+	})
+}
+
 func TestReadEntries_RespectsBounds(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		h.reset(1, 10)
