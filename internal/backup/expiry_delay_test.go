@@ -5,16 +5,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-func TestComputeAdvance_BoundsTheLeadOverTheFormerMajority(t *testing.T) {
-	target := installation{membership: &nodev1.Membership{Members: []*nodev1.Member{{NodeId: 1}}}}
-	for thirdNodeID, expectedMs := range map[uint32]uint32{3: 5000, 4: 100, nodev1.PlaceholderNodeID: 8000} {
-		former := &nodev1.Membership{Members: []*nodev1.Member{{NodeId: 1}, {NodeId: 2}, {NodeId: thirdNodeID}}}
-		target.statuses = nil
-		require.Zero(t, target.computeAdvance(former), "a restore has no statuses")
-		target.statuses = map[uint32]*nodev1.NodeStatus{1: {PeerClockLagsMs: map[uint32]uint32{2: 8000, 3: 5000}}}
-		require.Equal(t, expectedMs, target.computeAdvance(former), "thirdNodeID %d", thirdNodeID)
+func TestComputeExpiryDelays_OfRepeatedRecoveriesEndWithTheLastTTL(t *testing.T) {
+	recovery := installation{isRecovery: true}
+	for _, source := range []*nodev1.AppliedState{{LastExpiryMs: 5000}, {LastInheritedExpiryMs: 5000}} {
+		source.Membership = &nodev1.Membership{}
+		for source.ShardTimeMs = 1000; source.ShardTimeMs < 5000; source.ShardTimeMs += 1000 {
+			source.Membership.ExpiryDelays = recovery.computeExpiryDelays(source)
+			require.Equal(t, []*nodev1.ExpiryDelay{{DelayMs: clock.MaxDeviationMs, EndTimeMs: 5000}}, source.Membership.ExpiryDelays)
+		}
+		require.Empty(t, recovery.computeExpiryDelays(source))
 	}
+}
+
+func TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource(t *testing.T) {
+	source := &nodev1.AppliedState{ShardTimeMs: 1000, LastExpiryMs: 9000, Membership: &nodev1.Membership{}}
+	require.Empty(t, installation{}.computeExpiryDelays(source))
+	source.Membership.ExpiryDelays = []*nodev1.ExpiryDelay{{DelayMs: 900, EndTimeMs: 1000}, {DelayMs: 700, EndTimeMs: 2000}, {DelayMs: 300, EndTimeMs: 3000}}
+	require.Equal(t, []*nodev1.ExpiryDelay{{DelayMs: 700, EndTimeMs: 3000}}, installation{}.computeExpiryDelays(source))
 }

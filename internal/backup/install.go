@@ -36,8 +36,8 @@ type installation struct {
 	raiseCounter func(lastVersion uint64) uint64
 	// conditions is indexed by node ID. Without one, a node replaces no replica.
 	conditions map[uint32]*nodev1.RecoveryCondition
-	// statuses is indexed by node ID. It is nil if the source is from another cluster.
-	statuses map[uint32]*nodev1.NodeStatus
+	// isRecovery is false if the source is from another cluster.
+	isRecovery bool
 }
 
 // createMembership returns voters on the nodes, with IDs from firstID.

@@ -473,5 +473,5 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 	}
 	now, slot := time.Now(), r.survey.getVersionSlot()
 	raiseCounter := func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now, slot) }
-	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, raiseCounter, conditions, r.survey.Statuses}.installMembers(ctx, shard.membership.Members)
+	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, raiseCounter, conditions, true}.installMembers(ctx, shard.membership.Members)
 }

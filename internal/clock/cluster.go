@@ -17,8 +17,6 @@ const (
 	MaxSampleDelayMs = 2_000
 	// MinStepBackMs is the smallest step back of a steady clock. Peers could not tell a smaller one from delay.
 	MinStepBackMs = 1_000
-	// MaxUnstoredLagMs is how far a peer's clock can fall behind before a node stores that.
-	MaxUnstoredLagMs = 100
 
 	// maxLeadMs is the lead over a peer to which a steady clock steps back. It does so MinStepBackMs before the two disagree.
 	maxLeadMs = MaxDeviationMs - 2*MinStepBackMs

@@ -61,7 +61,6 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())
 	}
-	status.PeerClockLagsMs = s.transport.GetPeerClockLags()
 	status.WallClockMs, status.ClusterTimeMs = s.config.Clock.GetUnixMilli(), s.getClusterTime(s.transport.GetElapsedMilli())
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())

@@ -121,7 +121,7 @@ func (t *Transport) updateClusterClock(tick int64) {
 		isContradicted := peer.clock.handleTick(tick, isConnected)
 		estimate, storeID := peer.clock, peer.clockStoreID
 		if isStarted && isConnected && estimate.isCurrent && estimate.isSteady {
-			peer.recordClockLead(estimate.offset-steady, c.remote.storeID, c.remote.position.BootID)
+			peer.clockLead.addSample(estimate.offset-steady, c.remote.position.BootID)
 		}
 		lead := peer.clockLead
 		peer.mutex.Unlock()

@@ -12,7 +12,7 @@ const (
 	// A lead is stored again when it has risen by more than the rounding of two clocks.
 	maxLeadRiseMs = 1
 	// A lead that is too high only makes a start earlier, so it does not follow the delay of every sample.
-	maxLeadFallMs = clock.MaxUnstoredLagMs
+	maxLeadFallMs = 100
 )
 
 // clockLead is a peer's steady clock minus this node's. A node that has lost its steady clock in a
@@ -30,15 +30,6 @@ func (l *clockLead) addSample(leadMs int64, bootID uint64) {
 	if clock.IsAgreement(leadMs, 0) && (leadMs > l.leadMs+maxLeadRiseMs || leadMs < l.leadMs-maxLeadFallMs) {
 		l.leadMs = leadMs
 	}
-}
-
-// recordClockLead requires p.mutex. A loaded lead has no store ID, so any other process may have replaced its store.
-func (p *Peer) recordClockLead(leadMs int64, storeID, bootID uint64) {
-	if storeID != p.clockLeadStoreID && bootID != p.clockLead.bootID {
-		p.minFormerStoreLeadMs = min(p.minFormerStoreLeadMs, p.clockLead.leadMs)
-	}
-	p.clockLeadStoreID = storeID
-	p.clockLead.addSample(leadMs, bootID)
 }
 
 // getFormerOffset returns this node's former steady clock, given that of the peer's process bootID.
@@ -74,20 +65,6 @@ func (t *Transport) EncodeClockLeads() (encoded []byte) {
 		}
 	}
 	return encoded
-}
-
-// GetPeerClockLags returns NodeStatus.peer_clock_lags_ms. It omits the peers that are not measurably behind.
-// A lag covers the peer's former stores, which remain voters of a shard that has lost its majority.
-func (t *Transport) GetPeerClockLags() map[uint32]uint32 {
-	lagsMs := map[uint32]uint32{}
-	for _, peer := range t.ListPeers() {
-		peer.mutex.Lock()
-		if leadMs := min(peer.clockLead.leadMs, peer.minFormerStoreLeadMs); leadMs < 0 {
-			lagsMs[peer.nodeID] = uint32(maxLeadFallMs - leadMs)
-		}
-		peer.mutex.Unlock()
-	}
-	return lagsMs
 }
 
 // RenewClockLeads returns encoded as the leads of boot bootNumber, or nil unless the preceding boot has stored them.

@@ -67,15 +67,3 @@ func TestClockLeads_SurviveEncodingForKnownNodesAndMeasurableDifferences(t *test
 		require.Error(t, target.LoadClockLeads(encoded[:len(encoded)-1]))
 	}
 }
-
-func TestGetPeerClockLags_CoversAFormerStoreButNoFormerProcess(t *testing.T) {
-	source := &Transport{}
-	for nodeID, nextStoreID := range map[uint32]uint64{1: 1, 2: 2} {
-		source.GetPeer(nodeID).recordClockLead(-8000, 1, 1)
-		source.GetPeer(nodeID).recordClockLead(0, nextStoreID, 2)
-	}
-	for _, leadMs := range []int64{-200, -50, -150} {
-		source.GetPeer(3).recordClockLead(leadMs, 1, 1)
-	}
-	require.Equal(t, map[uint32]uint32{2: 8100, 3: 150}, source.GetPeerClockLags())
-}

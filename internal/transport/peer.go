@@ -33,9 +33,6 @@ type Peer struct {
 	sightings []sighting
 	clock     peerClock
 	clockLead clockLead
-	// clockLeadStoreID is the store that clockLead has measured, and minFormerStoreLeadMs the lowest final lead of its predecessors.
-	clockLeadStoreID     uint64
-	minFormerStoreLeadMs int64
 	// clockStoreID is the store whose frames clock has sampled.
 	clockStoreID uint64
 	losses       lossStreak

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
 func TestTTL_IsNotShortenedByARecoveryAmongLaterClocks(t *testing.T) {
@@ -57,4 +59,63 @@ func TestTTL_IsNotShortenedByARecoveryWithAnUnstoredClockLead(t *testing.T) {
 			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
 		})
 	})
+}
+
+func TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		lost, survivors := s.nodes[:3], s.nodes[3:]
+		setClocks(8*time.Second, survivors...)
+		s.acceptWallClocks()
+		time.Sleep(2 * time.Second)
+		s.requireFullTTL(func() {
+			time.Sleep(time.Second)
+			s.loseMajority(lost...)
+			for _, machine := range survivors {
+				machine.crashProcess(simdisk.ProcessCrash)
+				removePath("/clock-leads")(s.t, machine, "")
+				machine.startProcess()
+				time.Sleep(3 * time.Second)
+			}
+			s.monitor.allowRecovery()
+			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+		})
+	})
+}
+
+// The delay sets the time of the new voters before the logged time. If their clocks are late too, it causes a rewind.
+func TestRecover_RevivesNoRecordAndDelaysExpiriesOnlyUntilTheEarlierTTLsEnd(t *testing.T) {
+	for name, lostLead := range map[string]time.Duration{"equal clocks": 0, "lost clocks are ahead": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+				s.stopWorkload()
+				lost := s.nodes[:3]
+				setClocks(lostLead, lost...)
+				s.acceptWallClocks()
+				time.Sleep(2 * time.Second)
+				var requireReplay func()
+				s.requireFullTTL(func() {
+					expiredKey := s.putToken(time.Second)
+					time.Sleep(2 * time.Second)
+					require.Empty(s.t, s.readValue(expiredKey))
+					requireReplay = s.applyPayment()
+					time.Sleep(time.Second)
+					s.loseMajority(lost...)
+					time.Sleep(5 * time.Second)
+					s.monitor.allowRecovery()
+					require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+					require.Empty(s.t, s.readValue(expiredKey))
+					s.startNodes()
+					for range 20 {
+						require.Empty(s.t, s.readValue(expiredKey))
+						time.Sleep(time.Second)
+					}
+				})
+				s.waitUntilHealthy()
+				time.Sleep(time.Second)
+				requireReplay()
+				s.requireExactTTL()
+			})
+		})
+	}
 }

@@ -2303,11 +2303,9 @@ type NodeStatus struct {
 	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// Absent without an open store.
-	LogPosition *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	// By node ID: at most how far a peer's steady clock was behind this node's when it was last measured.
-	PeerClockLagsMs map[uint32]uint32 `protobuf:"bytes,80,rep,name=peer_clock_lags_ms,json=peerClockLagsMs,proto3" json:"peer_clock_lags_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	LogPosition   *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2525,13 +2523,6 @@ func (x *NodeStatus) GetReserveBytes() uint64 {
 func (x *NodeStatus) GetLogPosition() *LogPosition {
 	if x != nil {
 		return x.LogPosition
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetPeerClockLagsMs() map[uint32]uint32 {
-	if x != nil {
-		return x.PeerClockLagsMs
 	}
 	return nil
 }
@@ -3954,7 +3945,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +3957,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4007,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4028,7 +4019,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4274,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"lacksSpace\x12,\n" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xbc\v\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xa0\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4318,20 +4310,16 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12>\n" +
-	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x12\\\n" +
-	"\x12peer_clock_lags_ms\x18P \x03(\v2/.onelog.node.v1.NodeStatus.PeerClockLagsMsEntryR\x0fpeerClockLagsMs\x1a;\n" +
+	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aB\n" +
-	"\x14PeerClockLagsMsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
 	"\x05State\x12\x0f\n" +
 	"\vSTATE_EMPTY\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x03\x12\x12\n" +
-	"\x0eSTATE_STOPPING\x10\x04\"\xad\x02\n" +
+	"\x0eSTATE_STOPPING\x10\x04J\x04\bP\x10Q\"\xad\x02\n" +
 	"\x04Load\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x04R\telapsedNs\x12$\n" +
@@ -4503,7 +4491,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4556,10 +4544,9 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*Checksum)(nil),                    // 48: onelog.node.v1.Checksum
 	nil,                                 // 49: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	nil,                                 // 50: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 51: onelog.node.v1.NodeStatus.PeerClockLagsMsEntry
-	nil,                                 // 52: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	(*RepairPage_Entry)(nil),            // 53: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 54: onelog.node.v1.RepairPage.Gap
+	nil,                                 // 51: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage_Entry)(nil),            // 52: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 53: onelog.node.v1.RepairPage.Gap
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -4590,71 +4577,70 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	28, // 25: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	4,  // 26: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
 	6,  // 27: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	51, // 28: onelog.node.v1.NodeStatus.peer_clock_lags_ms:type_name -> onelog.node.v1.NodeStatus.PeerClockLagsMsEntry
-	8,  // 29: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 30: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	13, // 31: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	52, // 32: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	36, // 33: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 34: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	36, // 35: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	12, // 36: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	36, // 37: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	43, // 38: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	19, // 39: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	53, // 40: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	54, // 41: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	40, // 42: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	19, // 43: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 44: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	37, // 45: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	25, // 46: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	29, // 47: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	29, // 48: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 49: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 50: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	30, // 51: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	31, // 52: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	32, // 53: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	33, // 54: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	34, // 55: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	35, // 56: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	38, // 57: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	38, // 58: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	46, // 59: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	42, // 60: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 61: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 62: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	39, // 63: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	39, // 64: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	47, // 65: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 66: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	27, // 67: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 68: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 69: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 70: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 71: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	13, // 72: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 73: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 74: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 75: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 77: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 79: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	41, // 80: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	46, // 81: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	44, // 82: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	45, // 83: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	46, // 84: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	48, // 85: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	48, // 86: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 87: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	67, // [67:88] is the sub-list for method output_type
-	46, // [46:67] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	8,  // 28: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 29: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	13, // 30: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	51, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	36, // 32: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 33: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	36, // 34: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	12, // 35: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	36, // 36: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	43, // 37: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	19, // 38: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	52, // 39: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	53, // 40: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	40, // 41: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	19, // 42: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	37, // 44: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	25, // 45: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	29, // 46: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	29, // 47: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 48: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 49: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	30, // 50: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	31, // 51: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	32, // 52: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	33, // 53: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	34, // 54: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	35, // 55: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	38, // 56: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	38, // 57: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	46, // 58: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	42, // 59: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	42, // 60: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	42, // 61: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	39, // 62: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	39, // 63: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	47, // 64: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 65: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	27, // 66: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 67: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 68: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 69: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 70: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	13, // 71: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 72: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 73: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 74: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 75: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 76: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 77: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 78: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	41, // 79: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	46, // 80: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	44, // 81: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	45, // 82: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	46, // 83: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	48, // 84: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	48, // 85: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 86: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	66, // [66:87] is the sub-list for method output_type
+	45, // [45:66] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4668,7 +4654,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
