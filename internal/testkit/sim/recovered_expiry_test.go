@@ -87,8 +87,13 @@ func TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks(t *test
 func TestRecover_RevivesNoRecordAndDelaysExpiriesOnlyUntilTheEarlierTTLsEnd(t *testing.T) {
 	for name, lostLead := range map[string]time.Duration{"equal clocks": 0, "lost clocks are ahead": 8 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
-				s.stopWorkload()
+			t.Parallel()
+			// The workload's long TTLs would keep the delay in effect.
+			runBubble(t, newOptions(), func(s *simulation) {
+				s.startNodes()
+				require.NoError(s.t, s.initializeCluster())
+				s.waitUntilHealthy()
+				s.createWorkload()
 				lost := s.nodes[:3]
 				setClocks(lostLead, lost...)
 				s.acceptWallClocks()
