@@ -17,4 +17,4 @@ That happens at 10 s behind the median, or from 9 s on if a failure moves the me
 | Start TTLs at cluster time | It covers the lag at a TTL's start, but not the drift during a long TTL |
 | Log an expiry delay before the step | The step would have to wait for a commit in each of the node's shards, while the node has no cluster time |
 
-**Test.** `test/repro/clock_lag_shortens_ttl.py drift` is an expected failure.
+**Test.** `test/repro/clock_lag_shortens_ttl.py` is an expected failure.

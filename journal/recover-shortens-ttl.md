@@ -9,8 +9,8 @@
 **Fix.** Both keep the delays, merged into one. Each node's status reports how far its peers were behind it, from its stored [clock leads](restart-advances-clock.md).
 `recover` adds the largest lead of a new voter over the former majority. A fixed delay of 10 s was rejected, because it would lengthen the TTLs of every recovered shard, also with equal clocks.
 
-**What remains.** [A later fix](recover-after-replacement-shortens-ttl.md) covers replaced stores and leads up to 100 ms. A node of an earlier release reports no lead. If no new voter has measured the lost clocks, nothing that survives depends on them, so TTLs follow the new clocks as after a restore.
+**What remained.** The measurement was missing in several cases, so [a later fix](recover-after-replacement-shortens-ttl.md) has replaced it with that fixed delay.
 
 **Cost.** TTLs last longer by that lead and up to 100 ms, until the earlier ones have ended. Late samples just before the loss count as a lead.
 
-**Test.** `TestTTL_IsNotShortenedByARecoveryAmongLaterClocks`, with the mutations `recover_ignores_lost_clocks` and `recover_drops_expiry_delays`.
+**Test.** `TestTTL_IsNotShortenedByARecoveryAmongLaterClocks`.

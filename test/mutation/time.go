@@ -7,29 +7,14 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 // timeMutations each break one rule that keeps a record from expiring early or returning.
 var timeMutations = []mutation{
 	{
-		name:         "recover_ignores_unstored_lag",
-		replacements: []replacement{{"internal/backup/expiry_delay.go", "uint32(clock.MaxUnstoredLagMs)", "uint32(0)"}},
-		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryWithAnUnstoredClockLead")},
-	},
-	{
-		name:         "recover_ignores_placeholder_clock",
-		replacements: []replacement{{"internal/backup/expiry_delay.go", " || voter.IsPlaceholder()", ""}},
-		tests:        []testName{{"internal/backup", "TestComputeAdvance_BoundsTheLeadOverTheFormerMajority"}},
-	},
-	{
-		name:         "new_store_resets_clock_lag",
-		replacements: []replacement{{"internal/transport/clock_lead.go", "storeID != p.clockLeadStoreID", "false"}},
-		tests:        []testName{{"internal/transport", "TestGetPeerClockLags_CoversAFormerStoreButNoFormerProcess"}},
-	},
-	{
-		name:         "recover_drops_expiry_delays",
+		name:         "restore_drops_expiry_delays",
 		replacements: []replacement{{"internal/backup/expiry_delay.go", "delay.EndTimeMs > source.ShardTimeMs", "false"}},
-		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryAmongLaterClocks")},
+		tests:        []testName{{"internal/backup", "TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource"}},
 	},
 	{
 		name:         "recover_ignores_lost_clocks",
-		replacements: []replacement{{"internal/backup/expiry_delay.go", "advanceMs > 0", "false"}},
-		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryAmongLaterClocks")},
+		replacements: []replacement{{"internal/backup/recover.go", "conditions, true}", "conditions, false}"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks")},
 	},
 	{
 		name:         "first_deadline_ignores_suspension",
