@@ -55,7 +55,7 @@ type call struct {
 	shard *shard
 	// callerID is the request's own ID. Each attempt overrides it.
 	callerID uint64
-	// encoded is the request with its identity. It is constant during an attempt.
+	// encoded is the request with its identity. Its bytes are constant while a sent attempt has no response.
 	encoded []byte
 	// requestSize is the part of encoded that precedes the router's session or retry deadline.
 	requestSize int
@@ -118,6 +118,8 @@ type call struct {
 type attempt struct {
 	call   *call
 	number uint64
+	// encoded is call.encoded at the dispatch. A link has no lock, and a renewal replaces that field.
+	encoded []byte
 	// id is the request ID on the stream.
 	id               uint64
 	allowsForwarding bool

@@ -101,7 +101,7 @@ func (s *shard) sendProbe(target *link, followsHint bool, now time.Duration) {
 	target.startLink()
 	// The probe serves as a ping. Its answer clears pingedAt, and may arrive before enqueueAttempt returns.
 	target.pingedAt.CompareAndSwap(0, int64(now))
-	target.enqueueAttempt(attempt{call: &call{shard: s, encoded: encoded, startedAt: now, isProbe: true, followsHint: followsHint}})
+	target.enqueueAttempt(attempt{call: &call{shard: s, startedAt: now, isProbe: true, followsHint: followsHint}, encoded: encoded})
 }
 
 func (s *shard) handleProbeResponse(probe *call, source *link, response *onelogv1.Response, now time.Duration) {

@@ -154,7 +154,7 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	if now < c.retryAt || c.isHeld || c.mayApplyAgain(now) {
 		return nil, attempt{}
 	}
-	next := attempt{call: c, number: c.state.Load() / 2, allowsForwarding: s.router.config.AllowsForwarding}
+	next := attempt{call: c, number: c.state.Load() / 2, encoded: c.encoded, allowsForwarding: s.router.config.AllowsForwarding}
 	if len(c.encoded) >= minLargeSize {
 		next.largeSize = int32(len(c.encoded))
 	}

@@ -217,7 +217,7 @@ func takeBatch(attempts []attempt) (batch []attempt, size int, remaining []attem
 			break
 		}
 		if a.markSent() {
-			batch, size = append(batch, a), size+len(a.call.encoded)+maxFramingSize
+			batch, size = append(batch, a), size+len(a.encoded)+maxFramingSize
 		}
 	}
 	return batch, size, remaining
@@ -245,8 +245,8 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 			suffix = appendVarintField(suffix, rpc.RequestCallAgeField, uint64(ageMs))
 		}
 		buffer = protowire.AppendTag(buffer, rpc.BatchRequestsField, protowire.BytesType)
-		buffer = protowire.AppendVarint(buffer, uint64(len(a.call.encoded)+len(suffix)))
-		buffer = append(append(buffer, a.call.encoded...), suffix...)
+		buffer = protowire.AppendVarint(buffer, uint64(len(a.encoded)+len(suffix)))
+		buffer = append(append(buffer, a.encoded...), suffix...)
 	}
 	return buffer
 }
