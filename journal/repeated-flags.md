@@ -9,3 +9,9 @@
 **Fix.** The flags that describe a request refuse a second, different value. Connection flags and timeouts can still be overridden.
 
 **Test.** `TestCommand_RefusesARequestFlagWithTwoValues`.
+
+## The first list was incomplete
+
+`--if-absent --if-absent=false` dropped the condition, and a second `--cluster-name` replaced the guard against the wrong cluster.
+A reading of all flags added `--if-present`, `--cluster-id`, the flags of `import` that decide which lines it writes, and those of `recover` that select a backup or accept a loss.
+Timeouts, certificates, the shape of a new cluster, and the settings of `server`, `dev`, `bench` and `chaos` can still be overridden, as `dev` does for its nodes.

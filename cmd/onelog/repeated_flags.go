@@ -10,7 +10,12 @@ import (
 // requestFlagNames decide what a request does. A second value would silently drop the first condition, bound or key.
 var requestFlagNames = []string{
 	"idempotency-key", "retention", "consistency", "if-version", "expected-value", "expected-version", "ttl", "file", "delta", "min", "max",
+	"if-absent", "if-present", "check", "restart", "checkpoint",
+	"backup", "accept-data-loss", "accept-unidentified-backup", "accept-unfenced-nodes", "discard-damaged",
 }
+
+// clusterFlagNames are the persistent flags that select the cluster of a request. The server's --cluster-name can be overridden.
+var clusterFlagNames = []string{"cluster-name", "cluster-id"}
 
 // singleValue is a flag that may be repeated only with the same text.
 type singleValue struct {
@@ -29,12 +34,17 @@ func (v *singleValue) Set(text string) error {
 
 // refuseRepeatedFlags converts the request flags of command and of its descendants.
 func refuseRepeatedFlags(command *cobra.Command) {
-	for _, name := range requestFlagNames {
-		if flag := command.Flags().Lookup(name); flag != nil {
-			flag.Value = &singleValue{Value: flag.Value}
-		}
-	}
+	requireSingleValues(command.Flags(), requestFlagNames)
+	requireSingleValues(command.PersistentFlags(), clusterFlagNames)
 	for _, child := range command.Commands() {
 		refuseRepeatedFlags(child)
+	}
+}
+
+func requireSingleValues(set *pflag.FlagSet, names []string) {
+	for _, name := range names {
+		if flag := set.Lookup(name); flag != nil {
+			flag.Value = &singleValue{Value: flag.Value}
+		}
 	}
 }
