@@ -29,7 +29,7 @@ Take a shard that has no entry from the wrong time, and a step S. In one history
 In another, the clocks were always right, and a caller sends the same write at time S as a new call, after the result of its key has expired. The shard has the same log and receives the same bytes in both.
 It must execute the second, so it executes the first. Only the first two options above would make the histories differ.
 
-Three holders are not measured. A client of an earlier release sends no age. The first batch of a stream has no earlier one to compare `sent_at_ms` with. A node cannot tell its suspension from a step of its wall clock.
+Three holders are not measured. A client of an earlier release sends no age. The first batch of a stream has no earlier one to compare `sent_at_ms` with, unless [a ping precedes it](held-first-batch.md). A node cannot tell its suspension from a step of its wall clock.
 
 A call without a timeout was a fourth, and has [its own fix](held-call-without-timeout.md).
 

@@ -67,8 +67,9 @@ func (l *link) runStream() error {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	// No request is sent before the node has answered a ping, so a stream that
-	// is refused or never served leaves no outcome unknown.
-	_ = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
+	// is refused or never served leaves no outcome unknown. The ping's sent_at_ms
+	// lets the node measure the delay of the first requests.
+	_ = stream.SendFrame(l.appendSentAt(make([]byte, rpc.FrameHeaderSize), l.router.getNow()))
 	var answered []attempt
 	for ; ; isFirst = false {
 		batch, err := stream.Recv()
@@ -227,10 +228,9 @@ func takeBatch(attempts []attempt) (batch []attempt, size int, remaining []attem
 // follow the encoded request, and so override the caller's.
 func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 	now, wallMs := l.router.getNow(), time.Now().UnixMilli()
-	sentAtMs := uint64(now.Milliseconds()) + 1 + l.clockSteps.Load()*uint64(clockStep.Milliseconds())
 	buffer = slices.Grow(buffer[:0], rpc.FrameHeaderSize+maxFramingSize+size)[:rpc.FrameHeaderSize]
 	buffer = appendVarintField(buffer, rpc.BatchDisableForwardingField, protowire.EncodeBool(!attempts[0].allowsForwarding))
-	buffer = appendVarintField(buffer, rpc.BatchSentAtField, sentAtMs)
+	buffer = l.appendSentAt(buffer, now)
 	for _, a := range attempts {
 		var storage [maxFramingSize]byte
 		suffix := appendVarintField(storage[:0], rpc.RequestIDField, a.id)
@@ -249,6 +249,10 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 		buffer = append(append(buffer, a.encoded...), suffix...)
 	}
 	return buffer
+}
+
+func (l *link) appendSentAt(buffer []byte, now time.Duration) []byte {
+	return appendVarintField(buffer, rpc.BatchSentAtField, uint64(now.Milliseconds())+1+l.clockSteps.Load()*uint64(clockStep.Milliseconds()))
 }
 
 func appendVarintField(buffer []byte, field protowire.Number, value uint64) []byte {

@@ -126,6 +126,8 @@ func (r *streamReceiver) receiveBatches() error {
 func (r *streamReceiver) handleBatch(batch *onelogv1.RequestBatch, messageBytes int64) {
 	if len(batch.Requests) == 0 {
 		r.connection.memory.Requests.Release(messageBytes)
+		// A ping gives the first requests a batch to be compared with.
+		r.transit.measureDelay(batch.SentAtMs, r.server.getUptime())
 		r.queue.requestPong()
 	} else {
 		r.submitBatch(batch, messageBytes)

@@ -40,6 +40,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/server", "TestStream_RefusesADelayedCallWithoutTimeoutAndDrains"}},
 	},
 	{
+		name:         "ping_is_not_measured",
+		replacements: []replacement{{"internal/server/stream.go", "r.transit.measureDelay(batch.SentAtMs, r.server.getUptime())", ""}},
+		tests:        []testName{{"internal/router", "TestDo_LetsTheNodeMeasureTheDelayOfTheFirstBatch"}},
+	},
+	{
 		name:         "router_ignores_local_attempt",
 		replacements: []replacement{{"internal/router/call.go", "if !found {", "if !found || true {"}},
 		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},

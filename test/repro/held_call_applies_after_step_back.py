@@ -5,6 +5,7 @@ HTTP repeat applies the increment. The first call continues after the stored res
 Expected: the counter is 1. With --control, the clocks are never ahead. The first argument selects what holds the call:
 
   first-batch     the first batch of a stream is held (the default)
+  after-ping      the same after a ping with sent_at_ms, which lets the node measure it
   earlier-client  the command line of release 651ab25 is paused
   no-timeout      a later batch is held whose request has no timeout_ms, which the node measures too
   later-batch     a later batch of a stream is held, which the node measures
@@ -41,8 +42,8 @@ def encode_message(fields):
                     encode_varint(number << 3 | 2) + encode_varint(len(value)) + value for number, value in fields.items())
 
 
-def encode_frame(request_fields):
-    batch = encode_message({1: encode_message(request_fields), 3: int(time.monotonic() * 1000)})
+def encode_frame(*requests):
+    batch = b"".join(encode_message({1: encode_message(fields)}) for fields in requests) + encode_message({3: int(time.monotonic() * 1000)})
     return struct.pack("<I", len(batch)) + batch
 
 
@@ -71,8 +72,8 @@ def hold_batch(cluster):
     with socket.create_connection(tuple(cluster.nodes[0]["client_address"].split(":")), timeout=20) as connection:
         connection.sendall(b"\x89ONELOG" + struct.pack("<BQH", 1, cluster_id, 0))
         if HOLDER != "first-batch":
-            connection.sendall(encode_frame({1: 1, 7: 1}))
-            require(connection.recv(4096), "the probe has no response")
+            connection.sendall(encode_frame() if HOLDER == "after-ping" else encode_frame({1: 1, 7: 1}))
+            require(connection.recv(4096), "the first batch has no response")
         frame = encode_frame({1: 2, 2: encode_message({1: 4, 2: b"balance", 9: 2}), 5: encode_message({1: b"payment", 2: RETENTION_S * 1000}),
                               9: 0 if HOLDER == "no-timeout" else 100_000,
                               10: retry_deadline_ms, 13: int((time.monotonic() - start_time) * 1000)})
@@ -115,7 +116,7 @@ def hold_in_node(cluster):
 
 
 def repeat_across_step_back(cluster):
-    hold_call = {"first-batch": hold_batch, "later-batch": hold_batch, "no-timeout": hold_batch,
+    hold_call = {"first-batch": hold_batch, "after-ping": hold_batch, "later-batch": hold_batch, "no-timeout": hold_batch,
                  "earlier-client": hold_in_earlier_client, "node": hold_in_node}[HOLDER]
     cluster.increment_key("other")
     cluster.restart_with_offset(STEP_S)
