@@ -45,6 +45,11 @@ var exactlyOnceMutations = []mutation{
 		tests:        []testName{{"internal/router", "TestDo_LetsTheNodeMeasureTheDelayOfTheFirstBatch"}},
 	},
 	{
+		name:         "first_chunk_resumes_after_recovery",
+		replacements: []replacement{{"internal/backup/bulk/checkpoint.go", " || len(c.Pending) > 0", ""}},
+		tests:        []testName{{"internal/backup/bulk", "TestImport_RefusesToResumeItsFirstChunkAfterARecovery"}},
+	},
+	{
 		name:         "router_ignores_local_attempt",
 		replacements: []replacement{{"internal/router/call.go", "if !found {", "if !found || true {"}},
 		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},

@@ -71,7 +71,7 @@ func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart 
 		return nil, fmt.Errorf("checkpoint %s belongs to another cluster", path)
 	case version < checkpointVersion || !stored.isResumable():
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrUntrackedWrites)
-	case stored.Position.LineCount > 0 && CheckNotRecovered(stored.TopologyVersion, routing) != nil:
+	case stored.hasSentLines() && CheckNotRecovered(stored.TopologyVersion, routing) != nil:
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrRecovered)
 	default:
 		c.content = stored
@@ -109,6 +109,11 @@ func (c *Checkpoint) Save() error {
 func (c *Checkpoint) IsResumable() bool { return c.content.isResumable() }
 
 func (c *checkpointContent) isResumable() bool { return c.IsTracked || len(c.Pending) == 0 }
+
+// hasSentLines includes the pending chunks: a shard that has a later batch of one skips the earlier ones.
+func (c *checkpointContent) hasSentLines() bool {
+	return c.Position.LineCount > 0 || len(c.Pending) > 0
+}
 
 // Remove deletes the file durably.
 func (c *Checkpoint) Remove() error {

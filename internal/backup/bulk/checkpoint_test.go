@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -101,6 +102,18 @@ func TestImport_RefusesToResumeIfSentLinesHaveChanged(t *testing.T) {
 	}
 	require.NoError(t, store.runImport(t, fs, trackingRouting, lines, 50))
 	require.Equal(t, expected, store.values)
+}
+
+// After a recovery, a shard can have a later batch of a pending chunk, and would skip the earlier ones that it has lost.
+func TestImport_RefusesToResumeItsFirstChunkAfterARecovery(t *testing.T) {
+	lines, _ := buildLines(100, 100)
+	store, fs, recovered := newTrackingStore(), simdisk.New(1).Mount(), trackingRouting.CloneVT()
+	_, err := OpenCheckpoint(fs, checkpointPath, trackingRouting, false)
+	require.NoError(t, err)
+	recovered.Version += planner.RecoveryGap
+	require.ErrorContains(t, store.runImport(t, fs, recovered, lines, 50), "injected failure", "no line was sent before this recovery")
+	recovered.Version += planner.RecoveryGap
+	require.ErrorIs(t, store.runImport(t, fs, recovered, lines, len(lines)), ErrRecovered)
 }
 
 func TestImport_RefusesToRepeatUntrackedWrites(t *testing.T) {
