@@ -137,8 +137,8 @@ func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64)
 	}
 }
 
-// verifyFiles reads what a restart needs to reach an applied index, for which a checksum uses the memtables and
-// the block cache. Damage starts a flush or a repair, so a later call can succeed.
+// verifyFiles reads from the device what a restart needs to reach an applied index, for which a checksum uses
+// the memtables and the caches. Damage starts a flush or a repair, so a later call can succeed.
 func (s *store) verifyFiles(ctx context.Context, shard uint32, index uint64) error {
 	for nextIndex := uint64(0); nextIndex <= index; {
 		flushedIndex, err := callReplica(ctx, s, shard, func(hosted *hostedReplica) (uint64, error) { return hosted.flush.flushedIndex, nil })
@@ -146,12 +146,12 @@ func (s *store) verifyFiles(ctx context.Context, shard uint32, index uint64) err
 			return err
 		}
 		if nextIndex = max(nextIndex, flushedIndex+1); nextIndex <= index {
-			entries, err := s.readAppliedEntries(shard, nextIndex, index+1)
+			entries, err := s.log.ReadUncachedEntries(shard, nextIndex, index+1, loadBytes)
 			if errors.Is(err, logstore.ErrUnavailable) {
 				// The remaining entries have yet to be written.
 				break
 			} else if err != nil {
-				return err
+				return s.checkAppliedEntryError(shard, err)
 			}
 			nextIndex += uint64(len(entries))
 		}

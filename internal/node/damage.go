@@ -80,12 +80,17 @@ func (w *worker) describeUnloadedReplicas() (replicas []*nodev1.ReplicaStatus) {
 	return replicas
 }
 
-// readAppliedEntries reads the start of [low, high) for a peer. The replica has applied a damaged
-// record, so it needs no repair, but only a flush, after which no restart reads that record.
+// readAppliedEntries reads the start of [low, high) for a peer.
 func (s *store) readAppliedEntries(shard uint32, low, high uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.log.ReadEntries(shard, low, high, loadBytes)
+	return entries, s.checkAppliedEntryError(shard, err)
+}
+
+// checkAppliedEntryError returns err. The replica has applied a damaged record, so it needs
+// no repair, but only a flush, after which no restart reads that record.
+func (s *store) checkAppliedEntryError(shard uint32, err error) error {
 	if !errors.Is(err, logstore.ErrChecksum) {
-		return entries, s.checkReadError(err)
+		return s.checkReadError(err)
 	}
 	w := s.getWorker(shard)
 	w.post(func() {
@@ -93,7 +98,7 @@ func (s *store) readAppliedEntries(shard uint32, low, high uint64) ([]*raftpb.En
 			hosted.space.dueIndex = hosted.GetAppliedIndex()
 		}
 	})
-	return nil, err
+	return err
 }
 
 // checkIntact refuses a damaged replica as the source of a snapshot.

@@ -12,5 +12,15 @@ func init() {
 			replacements: []replacement{{"internal/storage/engine/verify.go", "; !isLive {", "; isLive {"}},
 			tests:        []testName{nameSimulationTest("TestSetReplicaCount_FindsDamageThatOnlyARestartReads/table")},
 		},
+		{
+			name:         "replicas_removed_after_reading_cached_log",
+			replacements: []replacement{{"internal/node/checksum.go", "s.log.ReadUncachedEntries(", "s.log.ReadEntries("}},
+			tests:        []testName{nameProcessTest("TestSetReplicas_FindsDamageThatThePageCacheHides/log")},
+		},
+		{
+			name:         "replicas_removed_after_reading_cached_tables",
+			replacements: []replacement{{"internal/storage/engine/inspect.go", "disk.BypassPageCache(e.options.FS, deviceReadSize)", "e.options.FS"}},
+			tests:        []testName{nameProcessTest("TestSetReplicas_FindsDamageThatThePageCacheHides/table")},
+		},
 	}...)
 }

@@ -2,7 +2,11 @@
 
 package disk
 
+import "errors"
+
 // Other platforms have no O_DIRECT, so writes pass through the page cache.
 const directFlag = 0
+
+func setDirectFlag(uintptr, bool) error { return errors.ErrUnsupported }
 
 func (f osDirectFile) SyncData() error { return f.Sync() }

@@ -102,7 +102,11 @@ func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.S
 
 // openTable returns a reader of a table file that bypasses the database and its cache. The reader closes the file.
 func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {
-	opened, err := e.options.FS.Open(e.fs.PathJoin(e.options.Directory, name))
+	return e.openTableThrough(e.options.FS, name)
+}
+
+func (e *Engine) openTableThrough(fs disk.FS, name string) (*sstable.Reader, checkedFile, error) {
+	opened, err := fs.Open(e.fs.PathJoin(e.options.Directory, name))
 	file := checkedFile{opened}
 	if err != nil {
 		return nil, file, err
@@ -118,9 +122,9 @@ func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {
 	return reader, file, nil
 }
 
-// verifyTable checks every block of a table file and returns its log index property.
+// verifyTable checks every block of a table file on the device, and returns its log index property.
 func (e *Engine) verifyTable(name string) (uint64, error) {
-	reader, _, err := e.openTable(name)
+	reader, _, err := e.openTableThrough(disk.BypassPageCache(e.options.FS, deviceReadSize), name)
 	if err != nil {
 		return 0, err
 	}

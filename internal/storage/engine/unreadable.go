@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
@@ -101,12 +102,12 @@ func (e *Engine) rereadTable(name string, previous readFailure) {
 }
 
 func (e *Engine) readWholeFile(path string) error {
-	file, err := e.options.FS.Open(path)
+	file, err := disk.BypassPageCache(e.options.FS, deviceReadSize).Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	buffer := make([]byte, 256<<10)
+	buffer := make([]byte, deviceReadSize)
 	for offset := int64(0); err == nil && e.ctx.Err() == nil; offset += int64(len(buffer)) {
 		_, err = file.ReadAt(buffer, offset)
 	}

@@ -9,8 +9,11 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
-// VerifyTables checks every block of a shard's table files, bypassing the block cache, and records
-// the first damaged one. limitRate precedes each table with its size, and its error ends the call.
+// deviceReadSize is the unit in which a whole table file is read without the page cache.
+const deviceReadSize = 256 << 10
+
+// VerifyTables checks every block of a shard's table files, bypassing the block cache and the page cache, and
+// records the first damaged one. limitRate precedes each table with its size, and its error ends the call.
 func (e *Engine) VerifyTables(span keyspace.Span, limitRate func(size int) error) error {
 	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(span.StateKey, span.End))
 	if err != nil {

@@ -152,9 +152,20 @@ func visitEntries(l location, body []byte, low, high uint64, visit func(index, t
 // from low, up to about maxBytes. It blocks on the disk. Its errors include
 // ErrTruncated, ErrUnavailable, ErrChecksum and disk.ErrCorrupt.
 func (s *Store) ReadEntries(shard uint32, low, high uint64, maxBytes int) ([]*raftpb.Entry, error) {
+	return s.readEntries(s.directory, shard, low, high, maxBytes)
+}
+
+// ReadUncachedEntries is ReadEntries without the page cache, which can hide damage on the device.
+func (s *Store) ReadUncachedEntries(shard uint32, low, high uint64, maxBytes int) ([]*raftpb.Entry, error) {
+	uncached := s.directory
+	uncached.fs = disk.BypassPageCache(uncached.fs, 0)
+	return s.readEntries(uncached, shard, low, high, maxBytes)
+}
+
+func (s *Store) readEntries(d directory, shard uint32, low, high uint64, maxBytes int) ([]*raftpb.Entry, error) {
 	sources, err := s.planRead(shard, low, high)
 	for err == nil {
-		entries, failed, readErr := s.readSources(sources, low, high, maxBytes)
+		entries, failed, readErr := d.readSources(sources, low, high, maxBytes)
 		if readErr == nil {
 			return entries, nil
 		}
@@ -191,7 +202,7 @@ func (s *Store) isCurrentSource(id uint32, source extentSource) bool {
 
 var errSizeLimit = errors.New("size limit reached")
 
-func (s *Store) readSources(sources []extentSource, low, high uint64, maxBytes int) (entries []*raftpb.Entry, failed extentSource, err error) {
+func (d directory) readSources(sources []extentSource, low, high uint64, maxBytes int) (entries []*raftpb.Entry, failed extentSource, err error) {
 	addEntry := func(index, term uint64, entryType raftpb.EntryType, data []byte) error {
 		if len(entries) > 0 && len(data) > maxBytes {
 			return errSizeLimit
@@ -202,7 +213,7 @@ func (s *Store) readSources(sources []extentSource, low, high uint64, maxBytes i
 	}
 	for _, source := range sources {
 		last := min(high-1, source.lastIndex)
-		err := s.directory.readBodies(source, max(low, source.firstIndex), last, int64(maxBytes), func(l location, lastIndex uint64, body []byte) error {
+		err := d.readBodies(source, max(low, source.firstIndex), last, int64(maxBytes), func(l location, lastIndex uint64, body []byte) error {
 			return visitEntries(l, body, low, lastIndex, addEntry)
 		})
 		if err != nil && !errors.Is(err, errSizeLimit) {

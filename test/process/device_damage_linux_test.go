@@ -1,0 +1,166 @@
+package process_test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// loopScript keeps a new file system mounted until its input ends, so no mount outlives a killed test.
+const loopScript = `truncate -s 256M "$1.image" && mkfs.ext4 -q "$1.image" && mkdir "$1" && mount -o loop "$1.image" "$1" && echo mounted && read -r`
+
+// loopDevice is a file system in a mount namespace of its own. A change of its image bypasses the page cache of its files.
+type loopDevice struct{ imagePath, mountPath string }
+
+func mountLoopDevice(t *testing.T) loopDevice {
+	mountPoint := filepath.Join(t.TempDir(), "disk")
+	script := exec.Command("unshare", "--mount", "bash", "-c", loopScript, "loop", mountPoint)
+	script.Stderr = os.Stderr
+	input, err := script.StdinPipe()
+	require.NoError(t, err)
+	output, err := script.StdoutPipe()
+	require.NoError(t, err)
+	if err = script.Start(); err == nil {
+		t.Cleanup(func() { _, _ = input.Close(), script.Wait() })
+		_, err = bufio.NewReader(output).ReadString('\n')
+	}
+	if err != nil {
+		t.Skipf("cannot mount a loop device, which needs root: %v", err)
+	}
+	return loopDevice{mountPoint + ".image", fmt.Sprintf("/proc/%d/root%s", script.Process.Pid, mountPoint)}
+}
+
+// visitFiles skips a file that a running node has just removed.
+func (d loopDevice) visitFiles(t *testing.T, visit func(*os.File)) {
+	require.NoError(t, filepath.WalkDir(d.mountPath, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if file, err := os.Open(path); err == nil {
+				defer file.Close()
+				visit(file)
+			}
+		}
+		return err
+	}))
+}
+
+// damageValue flips a bit in each stored copy of value, after it has loaded the intact files into the page cache.
+func (d loopDevice) damageValue(t *testing.T, value []byte) {
+	d.visitFiles(t, func(file *os.File) {
+		_, err := new(bytes.Buffer).ReadFrom(file)
+		require.NoError(t, err)
+	})
+	image, err := os.OpenFile(d.imagePath, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer image.Close()
+	info, err := image.Stat()
+	require.NoError(t, err)
+	content, err := unix.Mmap(int(image.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(content)) }()
+	// A pattern can be split between two blocks of the device, but two adjacent ones cannot both be.
+	flipCount := 0
+	for _, pattern := range [][]byte{value[1024:1040], value[1040:1056]} {
+		for remainder := content; ; flipCount++ {
+			offset := bytes.Index(remainder, pattern)
+			if offset < 0 {
+				break
+			}
+			remainder = remainder[offset:]
+			remainder[0] ^= 1
+		}
+	}
+	require.Positive(t, flipCount)
+}
+
+func (c *testCluster) putRandomValue(key string, size int) []byte {
+	value := make([]byte, size)
+	_, _ = rand.Read(value)
+	c.putValue(key, string(value))
+	return value
+}
+
+// Each replica has another record that is damaged on its device and intact in its page cache.
+func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
+	t.Parallel()
+	for name, isFlushed := range map[string]bool{"log": false, "table": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodeIDs := []uint32{1, 2, 3}
+			devices := []loopDevice{mountLoopDevice(t), mountLoopDevice(t), mountLoopDevice(t)}
+			options := devcluster.Options{NodeCount: len(nodeIDs), ShardCount: 1, ServerArguments: []string{"--log-segment-size", "64KiB"}}
+			if isFlushed {
+				options.ServerArguments = flushingArguments
+			}
+			c := &testCluster{Cluster: clustertest.Start(t, options), t: t}
+			c.applyToNodes(c.Terminate, nodeIDs...)
+			for index, device := range devices {
+				directory, movedDirectory := c.GetDataDirectory(nodeIDs[index]), filepath.Join(device.mountPath, "data")
+				require.NoError(t, os.CopyFS(movedDirectory, os.DirFS(directory)))
+				require.NoError(t, os.RemoveAll(directory))
+				require.NoError(t, os.Symlink(movedDirectory, directory))
+			}
+			c.applyToNodes(c.Restart, nodeIDs...)
+			c.WaitHealthy()
+
+			var values [][]byte
+			for index := range devices {
+				values = append(values, c.putRandomValue(fmt.Sprint("key", index), 16<<10))
+			}
+			// This value closes the log segment, because a start corrects a flipped bit in the open one.
+			c.putRandomValue("filler", 64<<10)
+			c.putValue("last", "value")
+			c.waitForStaleValue(1, "last", "value")
+			lastIndex := c.waitForStatus(1, isActive).Replicas[1].AppliedIndex
+			for _, nodeID := range nodeIDs {
+				c.waitForStatus(nodeID, func(status *nodev1.NodeStatus) bool {
+					needsFlush := isFlushed && status.Replicas[1].FlushedIndex < lastIndex
+					if needsFlush {
+						c.putRandomValue("filler", 64<<10)
+					}
+					return !needsFlush && status.Replicas[1].AppliedIndex >= lastIndex
+				})
+			}
+			for index, device := range devices {
+				device.damageValue(t, values[index])
+			}
+
+			c.RequireSuccess("set-replicas", "1")
+			reduced := c.WaitUntil("one replica", func(status *cluster.Status) bool { return status.Healthy && len(status.Shards[1].Placement) == 1 })
+			c.applyToNodes(c.Terminate, nodeIDs...)
+			for _, device := range devices {
+				device.visitFiles(t, func(file *os.File) { require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)) })
+			}
+			c.applyToNodes(c.Restart, nodeIDs...)
+			store := c.NewClient()
+			for index, value := range values {
+				devtest.WaitUntil(t, fmt.Sprint("a read of key", index), func() bool {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					defer cancel()
+					record, err := store.Get(ctx, fmt.Sprint("key", index))
+					for _, replica := range c.waitForStatus(reduced.Shards[1].Placement[0], isActive).Replicas {
+						require.Empty(t, replica.Damage)
+					}
+					require.True(t, err != nil || bytes.Equal(value, record.Value), "the value of key%d differs", index)
+					return err == nil
+				})
+			}
+		})
+	}
+}
