@@ -9,7 +9,7 @@
 **Fix.** `EraseStoreRequest` lists the node's current and former stores, and the node accepts their labels. It no longer accepts those of other nodes if its identity is unreadable.
 
 **What remains.** The first version of the test assumed that the topology lists every former store. It drops one that no shard needs when it adopts a further one, and the controller of an earlier release lists none.
-The node then waits until an operator empties the volume. `node replace` exits with 0 meanwhile, which `test/repro/replace_succeeds_beside_unknown_volume.py` shows.
+The node then waits until an operator empties the volume. `node replace` [fails](replace-succeeds-before-rebuild.md) meanwhile.
 With an earlier controller, that includes a node that has lost only its `identity`, which 504bdeb rebuilt. `test/repro/earlier_controller_cannot_rebuild.py` shows that regression.
 
 **Test.** `TestRebuild_ErasesTheSubdirectoriesOfTheNodesOwnStores`.

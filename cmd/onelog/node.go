@@ -88,7 +88,8 @@ interrupting a command only stops its progress output, and repeating it resumes 
 		Use:   "replace ID",
 		Short: "Rebuild a node in an empty or damaged data directory that the cluster does not accept by itself",
 		Long: `Rebuild a node in the empty or damaged data directory that it runs with. Check first that its
-volumes are mounted: the node's previous store is outdated from then on.`,
+volumes are mounted: the node's previous store is outdated from then on. The command ends once
+the node has joined with a new store, and the cluster then copies its replicas.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return replaceNode(command, flags, arguments) },
 	}, &cobra.Command{

@@ -29,8 +29,22 @@ func (s *Survey) checkReplacement(descriptor *nodev1.NodeDescriptor) error {
 	return s.Topology.CheckPreviousCluster(descriptor, reported.Node.PreviousStore)
 }
 
+// checkRebuild returns an error unless a node runs with the store that descriptor names.
+func checkRebuild(descriptor *nodev1.NodeDescriptor, reported *nodev1.NodeStatus) error {
+	if reported.GetState() == nodev1.NodeStatus_STATE_ACTIVE && planner.IsServing(descriptor, reported) {
+		return nil
+	}
+	state := formatState(reported.GetState().String())
+	if problem := reported.GetProblem(); problem != "" {
+		state += " (" + problem + ")"
+	}
+	return fmt.Errorf("the replacement is accepted, but node %d is still %s. The rebuild continues once every shard has a leader, and the node "+
+		"has started with log/ and tables/ volumes that are its own or empty; the controller logs the node's refusals", descriptor.GetId(), state)
+}
+
 // AcceptReplacement lets the controller rebuild a node in the empty or damaged
 // directory that it runs with: see planner.CheckReplacement. It has no effect on an intact store.
+// It returns once the node runs with a store of the cluster, which may still lack its replicas.
 func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 	descriptor := planner.FindNode(c.TakeSurvey(ctx).Topology, nodeID)
 	if descriptor == nil {
@@ -53,7 +67,7 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 			return retry.MarkPermanent(fmt.Errorf("node %d: %w", nodeID, err))
 		}
 		if survey.checkReplacement(accepted) == nil {
-			return nil
+			return checkRebuild(accepted, survey.Statuses[nodeID])
 		}
 		ctx, cancel := withChangeTimeout(ctx)
 		defer cancel()
