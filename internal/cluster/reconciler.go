@@ -261,6 +261,9 @@ func (r *reconciler) recordResult(ctx context.Context, result actionResult) {
 
 // executeAction makes the call, and returns the reply of a membership change.
 func executeAction(ctx context.Context, connections *Connections, action planner.Action) (membership *nodev1.Membership, err error) {
+	if action.Refusal != nil {
+		return nil, action.Refusal
+	}
 	timeout := changeTimeout
 	if action.Kind == planner.VerifyShard {
 		timeout = checksumTimeout

@@ -24,6 +24,11 @@ func init() {
 			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain")},
 		},
 		{
+			name:         "restart_permits_removal",
+			replacements: []replacement{{"internal/cluster/reconciler.go", "if action.Refusal != nil {", "if false {"}},
+			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsBesideFullDisksKeepsWritesAfterRestarts")},
+		},
+		{
 			name:         "refused_removal_blocks_move",
 			replacements: []replacement{{"internal/cluster/planner/shard.go", "if p.isMoveBlockedByFullDisk(id) {", "if false {"}},
 			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain")},

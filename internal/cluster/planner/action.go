@@ -45,6 +45,8 @@ type Action struct {
 	ShardID      uint32
 	Membership   *nodev1.Membership
 	FailureCount int
+	// Refusal fails the action without a call, so that the shard's other steps are tried as after a refusal by its leader.
+	Refusal error
 }
 
 // StartActions returns the actions that can start now. Each must be passed to

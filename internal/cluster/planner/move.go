@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -115,6 +116,31 @@ func (p *Planner) findSurplusVoter(id uint32) uint32 {
 	}
 	// The leader may need one of them until another, which takes no writes, has left.
 	return runningIDs[shard.failureCount%len(runningIDs)]
+}
+
+// checkSpaceAfterRemoval returns an error if the remaining placement has no majority with disk space, and the shard has one only with
+// the voter of surplusID. A leader counts only connected voters, so during a restart it would remove that voter for good.
+// A node that is down keeps its last known state here until it is dead or draining.
+func (p *Planner) checkSpaceAfterRemoval(id, surplusID uint32) error {
+	isFull := func(nodeID uint32) bool {
+		if node := p.nodes[nodeID]; !node.isServing() {
+			return node.lastReady.IsDiskFull()
+		}
+		return p.nodes[nodeID].status.IsDiskFull()
+	}
+	hasSpace := func(nodeID uint32) bool {
+		node := p.nodes[nodeID]
+		return p.hasVoters(&p.shards[id], []uint32{nodeID}) && !isFull(nodeID) && (node.isServing() || node.descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE)
+	}
+	remaining, fullCount, spaceCount := p.getRemainingNodes(id), 0, 0
+	for _, member := range p.shards[id].membership.GetMembers() {
+		fullCount += countIf(slices.Contains(remaining, member.NodeId) && isFull(member.NodeId))
+		spaceCount += countIf(hasSpace(member.NodeId))
+	}
+	if 2*fullCount >= len(remaining) && spaceCount == fullCount+1 && hasSpace(surplusID) {
+		return fmt.Errorf("%d of the nodes %v have full disks, so a majority with space needs node %d", fullCount, remaining, surplusID)
+	}
+	return nil
 }
 
 // getRemainingNodes returns the placement that must have its voters before a surplus one leaves.

@@ -213,7 +213,9 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 				return step, true
 			}
 		}
-		return ask(RemoveMember, surplusID)
+		removal, isReady := ask(RemoveMember, surplusID)
+		removal.Refusal = p.checkSpaceAfterRemoval(id, surplusID)
+		return removal, isReady
 	}
 	return p.planMove(id, repaired, learnerCounts, ask)
 }

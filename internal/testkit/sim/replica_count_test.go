@@ -90,12 +90,52 @@ func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				require.NoError(s.t, s.writeToAllShards())
 				require.Len(s.t, findReplica(leader.requireStatus(), testedShard).Membership.Members, test.expectedVoterCount)
+				if test.expectedVoterCount == 5 {
+					// The controller of an earlier release relies on the leader's refusal.
+					require.ErrorContains(s.t, leader.removeReplica(testedShard, leaving[0]), "would not be a majority")
+				}
 				s.healAll()
 				s.waitForVoters(leader, 3)
 				s.setReplicaCount(5)
 			})
 		})
 	}
+}
+
+func TestReplicaCount_ThatFallsBesideFullDisksKeepsWritesAfterRestarts(t *testing.T) {
+	options := newOptions()
+	options.shardCount = 1
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		s.stopWorkload()
+		topology := s.waitUntilBalanced().topology.CloneVT()
+		topology.ReplicaCount = 3
+		keptIDs := placement.Rebalance(topology)[testedShard].NodeIds
+		full := slices.DeleteFunc(slices.Clone(followers), func(machine *simNode) bool { return !slices.Contains(keptIDs, machine.id) })
+		surplus := s.getOtherNodes(leader, full[0], full[1])
+		fillDisks(s, full)
+		time.Sleep(3 * time.Second)
+		s.setReplicaCount(3)
+		time.Sleep(10 * time.Second)
+		for _, machine := range s.getOtherNodes(full...) {
+			machine.crashProcess(simdisk.ProcessCrash)
+			time.Sleep(3 * time.Second)
+			machine.startProcess()
+			time.Sleep(5 * time.Second)
+			require.Len(s.t, findReplica(leader.requireStatus(), testedShard).Membership.Members, 5, "members after the restart of node %d", machine.id)
+			require.NoError(s.t, s.writeToAllShards())
+		}
+
+		// The removal of a node that is down does not wait for space.
+		surplus[0].crashProcess(simdisk.ProcessCrash)
+		s.mayHaveDrains.Store(true)
+		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: []uint32{surplus[0].id}})
+		}))
+		s.waitForVoters(leader, 3)
+		s.healAll()
+		require.NoError(s.t, s.cancelDrains())
+		s.setReplicaCount(5)
+	})
 }
 
 func TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain(t *testing.T) {
@@ -128,6 +168,11 @@ func TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain(t *te
 		s.setReplicaCount(3)
 		time.Sleep(10 * time.Second)
 		require.NoError(s.t, s.writeToAllShards())
+		for _, id := range oldIDs {
+			if !slices.Contains(keptIDs, id) {
+				require.Error(s.t, leader.removeReplica(testedShard, s.nodes[id-1]), "removal of node %d", id)
+			}
+		}
 
 		s.mayHaveDrains.Store(true)
 		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
