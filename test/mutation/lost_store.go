@@ -18,6 +18,11 @@ func init() {
 			tests:        []testName{{"internal/backup", "TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard"}},
 		},
 		{
+			name:         "subdirectory_of_lost_store_erased",
+			replacements: []replacement{{"internal/cluster/planner/history.go", "&& !slices.Contains(topology.DiscardedStoreIds, storeID)", "&& false"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoriesOfALostStore")},
+		},
+		{
 			name:         "subdirectory_of_unknown_store_erased",
 			replacements: []replacement{{"internal/node/store_label.go", "d.checkStoreLabels(storeIDs...); err != nil", "d.checkStoreLabels(storeIDs...); false"}},
 			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/no_identity")},

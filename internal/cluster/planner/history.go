@@ -104,6 +104,14 @@ func isUnreadableLostStore(topology *nodev1.Topology, descriptor *nodev1.NodeDes
 	return false
 }
 
+// ListErasableStores returns the stores of a node whose volumes may be erased with the store that it reports.
+// It omits the lost ones that a recovery has not discarded, because only the reported store's writes were compared.
+func ListErasableStores(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor) []uint64 {
+	return slices.DeleteFunc(append([]uint64{descriptor.StoreId}, descriptor.FormerStoreIds...), func(storeID uint64) bool {
+		return slices.Contains(topology.LostStoreIds, storeID) && !slices.Contains(topology.DiscardedStoreIds, storeID)
+	})
+}
+
 // CheckFencedWrites returns an error if status, which lists its replicas, comes from a fenced
 // store that may have writes which the shards lack or cannot read. getReport returns an empty report for an unknown shard.
 func CheckFencedWrites(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus, getReport func(shardID uint32) ShardReport) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
@@ -34,6 +35,41 @@ func runRecoveryWithoutLastWrite(t *testing.T, returnLostNodes func(s *simulatio
 func (n *simNode) getDataPath(name string) string {
 	identity := n.listFiles(func(path string) bool { return strings.HasSuffix(path, "/identity") })[0]
 	return path.Join(path.Dir(identity.Path), name)
+}
+
+// The volumes of a lost store return in the data directory of the store that has replaced it.
+func TestRebuild_KeepsTheSubdirectoriesOfALostStore(t *testing.T) {
+	runRecoveryWithoutLastWrite(t, func(s *simulation, lost []*simNode, _ []byte) {
+		machine, subdirectories := lost[0], []string{"/" + node.LogName, "/" + node.TablesName}
+		fs := machine.getDisk().Mount()
+		require.NoError(s.t, fs.Rename(dataDirectory, "/lost"))
+		machine.startProcess()
+		for _, other := range lost[1:] {
+			other.restartEmpty()
+		}
+		s.waitUntilHealthy()
+
+		storeID := machine.requireStatus().Node.StoreId
+		s.monitor.allowDamage(machine)
+		machine.crashProcess(simdisk.ProcessCrash)
+		fs = machine.getDisk().Mount()
+		for _, name := range subdirectories {
+			require.NoError(s.t, fs.Rename(dataDirectory+name, name))
+			require.NoError(s.t, fs.Rename("/lost"+name, dataDirectory+name))
+		}
+		listNames := func(name string) []string {
+			names, err := machine.getDisk().Mount().List(dataDirectory + name)
+			require.NoError(s.t, err)
+			return names
+		}
+		logNames, tableNames := listNames(subdirectories[0]), listNames(subdirectories[1])
+		machine.startProcess()
+		time.Sleep(unmountedDuration)
+		require.ElementsMatch(s.t, logNames, listNames(subdirectories[0]))
+		require.ElementsMatch(s.t, tableNames, listNames(subdirectories[1]))
+		machine.restartEmpty()
+		machine.waitUntilRebuilt(storeID)
+	})
 }
 
 func TestRecover_KeepsLostStoresThatReturnUnreadable(t *testing.T) {
