@@ -12,6 +12,10 @@ A voter gets entries and its read index only over a direct link to the leader. T
 No fix was built. The same transfer would not last, because the preferred leader takes the shard back after about a second unless it has a learner. The node would then be ready, and receive no entries.
 A lasting fix must tell each leader which voters the preferred one reaches, and keep leaderships from moving back and forth when several links are cut. That needs a new message and changes the choice of every leader.
 
+## What was changed
+
+`status` now names each voter that knows no leader while a majority follows one, and that leader's node. It derives this from the existing reports, and does not change which cluster is healthy.
+
 ## Test
 
-`test/repro/cut_link_blocks_rejoin.py` is an expected failure.
+`TestStatus_NamesVotersWithoutContactToALeaderThatAMajorityFollows` checks that list. `test/repro/cut_link_blocks_rejoin.py` is an expected failure.

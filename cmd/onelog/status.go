@@ -97,6 +97,9 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	if printShardProblems(output, status.WaitingLearners); len(status.WaitingLearners) > 0 {
 		fmt.Fprintln(output, "These new replicas cannot become voters. Start the nodes that have not answered, or restore the links to them.")
 	}
+	if printShardProblems(output, status.DisconnectedVoters); len(status.DisconnectedVoters) > 0 {
+		fmt.Fprintln(output, "These voters receive no entries. If that lasts, restore the links between the peer addresses of those nodes.")
+	}
 	if printShardProblems(output, status.ReplacedVoters); len(status.ReplacedVoters) > 0 {
 		fmt.Fprintf(output, "These shards have no majority: %s.\n", replacedVoterAdvice)
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,8 @@ type Status struct {
 	WaitingReplicas []ShardProblem `json:"waiting_replicas"`
 	// WaitingLearners cannot become voters, because they lack evidence that their disk is current.
 	WaitingLearners []ShardProblem `json:"waiting_learners"`
+	// DisconnectedVoters run, but have no contact with the leader that a majority follows.
+	DisconnectedVoters []ShardProblem `json:"disconnected_voters"`
 	// ReplacedVoters leave their shards without a majority, because their nodes run with other data directories.
 	ReplacedVoters []ShardProblem `json:"replaced_voters"`
 	// DivergedReplicas have stopped, because their shard has committed two histories.
@@ -198,6 +201,7 @@ func (s *Survey) GetStatus() *Status {
 		LeaderlessShards:      []uint32{},
 		WaitingReplicas:       s.ListWaitingReplicas(nil),
 		WaitingLearners:       s.listWaitingLearners(),
+		DisconnectedVoters:    s.listDisconnectedVoters(),
 		ReplacedVoters:        s.ListReplacedVoters(nil),
 		DivergedReplicas:      s.listProblems((*nodev1.ReplicaStatus).GetDivergence),
 		DamagedReplicas:       s.listProblems((*nodev1.ReplicaStatus).GetDamage),
@@ -253,6 +257,22 @@ func (s *Survey) listWaitingLearners() []ShardProblem {
 		report := &s.Shards[waiting.ShardID]
 		return !report.HasConfirmedLeader() || !planner.FindMember(report.Membership, waiting.NodeID).GetLearner()
 	})
+}
+
+// listDisconnectedVoters omits a stopped or damaged replica, which has its own reason.
+func (s *Survey) listDisconnectedVoters() []ShardProblem {
+	problems := []ShardProblem{}
+	for id, report := range s.Shards {
+		if !report.HasConfirmedLeader() {
+			continue
+		}
+		for _, member := range report.Membership.GetMembers() {
+			if replica := report.FindReplica(member); !member.Learner && replica != nil && replica.LeaderNodeId == 0 && replica.Damage == "" && replica.Divergence == "" {
+				problems = append(problems, ShardProblem{uint32(id), member.NodeId, fmt.Sprintf("the voter has no contact with its leader on node %d", report.Leader.NodeID)})
+			}
+		}
+	}
+	return problems
 }
 
 // CannotServe reports whether a running node with replicas has a problem.

@@ -71,6 +71,14 @@ func TestStatus_CountsNoLeaderWithoutMajority(t *testing.T) {
 		[]string{status.Nodes[1].State, status.Nodes[1].Problem, status.Nodes[2].State, status.Nodes[2].Problem})
 }
 
+func TestStatus_NamesVotersWithoutContactToALeaderThatAMajorityFollows(t *testing.T) {
+	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
+		statuses[1].Replicas[2].IsLeader = false
+		statuses[3].Replicas[1].LeaderNodeId, statuses[3].Replicas[2].LeaderNodeId = 0, 0
+	})
+	require.Equal(t, []ShardProblem{{1, 3, "the voter has no contact with its leader on node 1"}}, status.DisconnectedVoters)
+}
+
 func TestStatus_RanksHottestShardsByRateUnlessIdle(t *testing.T) {
 	withWrites := func(first, second uint64) *Status {
 		return summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
