@@ -7,6 +7,8 @@ const (
 	slewDivisor = 10_000
 	// formerSlewDivisor is that of the releases up to format version 4, which may run on other voters.
 	formerSlewDivisor = 1000
+	// driftDivisor is the monotonic time in which two steady clocks drift apart by at most one unit, unless one is suspended.
+	driftDivisor = formerSlewDivisor / 2
 )
 
 // Voter names the store whose steady clock counts for a shard. A placeholder has the NodeID 0.
@@ -40,8 +42,13 @@ type Readings struct {
 // Agreeing clocks can be MaxDeviationMs apart, so their median jumps when nodes fail or return.
 // A record therefore expires by a time that a majority of the voters has reached, and a TTL starts at
 // a time that a majority has not passed. One voter is in both majorities, and its clock has measured the whole TTL.
+//
+// A voter that falls more than MaxDeviationMs behind steps to cluster time, so no TTL starts before cluster time.
+// After a failure that can be any clock, so a TTL during which a voter can drift that far behind the latest clock starts at that one.
 type Bounds struct {
 	Expiry, TTLStart int64
+	// Latest is the latest clock that agrees with cluster time, and MaxVoterLag its lead over the earliest voter.
+	Latest, MaxVoterLag int64
 	// PendingSlew is how far the steady clock has yet to slew forward.
 	PendingSlew int64
 	// LacksMajority is set if no majority of the voters has a reading.
@@ -76,22 +83,19 @@ func (r *Readings) GetBounds(ownID uint32, voters []Voter) Bounds {
 	bounds := Bounds{PendingSlew: r.reference - r.steady, LacksMajority: readingCount < quorum}
 	if rank := min(quorum, len(lower)); rank > 0 {
 		// Times are rounded down to milliseconds, so the start is rounded up.
-		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, max(upper[rank-1], r.getMaxStepTarget(lower[0]))-r.Offset+1
+		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, max(upper[rank-1]-r.Offset, 0)+1
+		latest := r.getLatestOffset()
+		bounds.Latest, bounds.MaxVoterLag = latest-r.Offset, latest-lower[0]
 	}
 	return bounds
 }
 
-// getMaxStepTarget returns the latest time to which a clock at offset can step if other nodes fail: that of a
-// clock which disagrees with it, but not with cluster time. It covers the time until Cluster.limitLead has set that clock back.
-func (r *Readings) getMaxStepTarget(offset int64) int64 {
+func (r *Readings) getLatestOffset() int64 {
 	latest := r.steady
 	for _, peer := range r.peers {
 		if IsAgreement(peer.MinOffset, r.Offset) {
 			latest = max(latest, peer.MinOffset)
 		}
-	}
-	if IsAgreement(latest, offset) {
-		return offset
 	}
 	return latest
 }
@@ -125,12 +129,16 @@ func (r *Readings) HasProvisionalReading(voters []Voter, offset int64) bool {
 // DelayExpiry lowers Expiry by delayMs, as far as it still agrees with cluster time.
 func (b *Bounds) DelayExpiry(delayMs int64) { b.Expiry = max(b.Expiry-delayMs, -MaxDeviationMs) }
 
-// GetTTLMargin returns TTLStart minus Expiry, plus the most that a slew can take from a TTL of ttlMs.
+// GetTTLMargin returns the start of a TTL of ttlMs minus Expiry, plus the most that a slew can take from it.
 // A wall clock can step at any later time, so the margin does not depend on a pending slew. A nil Bounds has no margin.
 func (b *Bounds) GetTTLMargin(ttlMs uint64) uint64 {
 	if b == nil {
 		return 0
 	}
+	start := b.TTLStart
+	if b.MaxVoterLag+int64(ttlMs/driftDivisor) >= MaxDeviationMs {
+		start = max(start, b.Latest+1)
+	}
 	maxSlew := max((ttlMs+slewDivisor-1)/slewDivisor, min(uint64(b.PendingSlew), ttlMs/formerSlewDivisor))
-	return uint64(max(b.TTLStart-b.Expiry, 0)) + maxSlew
+	return uint64(max(start-b.Expiry, 0)) + maxSlew
 }

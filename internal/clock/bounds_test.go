@@ -49,8 +49,18 @@ func TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority(t *testing.T) {
 func TestBounds_IgnoreAWrongMinorityWhileAllVotersAreConnected(t *testing.T) {
 	for _, voter := range voters {
 		ownID := voter.NodeID
-		require.Equal(t, Bounds{TTLStart: 1}, readClocks([]int64{8000, -1000, 0, 0, 0}, ownID, 0b11111).GetBounds(ownID, voters))
+		bounds := readClocks([]int64{8000, -1000, 0, 0, 0}, ownID, 0b11111).GetBounds(ownID, voters)
+		require.Equal(t, Bounds{TTLStart: 1, Latest: 8000, MaxVoterLag: 9000}, bounds)
+		require.EqualValues(t, 1+6, bounds.GetTTLMargin(60_000))
 	}
+}
+
+func TestTTLMargin_CoversTheStepOfALateVoter(t *testing.T) {
+	// The first three nodes are the voters.
+	offsets := []int64{-5000, -5000, 0, 0, 3000}
+	bounds := readClocks(offsets, 1, 0b11111).GetBounds(1, voters[:3])
+	require.EqualValues(t, 5001+90, bounds.GetTTLMargin(900_000), "a TTL starts at cluster time")
+	require.EqualValues(t, 8001+100, bounds.GetTTLMargin(1_000_000), "a voter can drift 10 s behind the latest clock")
 }
 
 func TestBounds_StartATTLByTheOwnClockIfThePeersSamplesMayBeLate(t *testing.T) {
