@@ -68,8 +68,18 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "ttl_ignores_opposite_clock",
-		replacements: []replacement{{"internal/clock/bounds.go", "IsAgreement(latest, offset)", "true"}},
+		replacements: []replacement{{"internal/clock/bounds.go", "start = max(start, b.Latest+1)", ""}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByClocksOnBothSidesOfClusterTime")},
+	},
+	{
+		name:         "ttl_starts_before_cluster_time",
+		replacements: []replacement{{"internal/clock/bounds.go", "max(upper[rank-1]-r.Offset, 0)", "upper[rank-1]-r.Offset"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheStepOfLateVoters")},
+	},
+	{
+		name:         "ttl_ignores_drift",
+		replacements: []replacement{{"internal/clock/bounds.go", "ttlMs/driftDivisor", "0"}},
+		tests:        []testName{{"internal/clock", "TestTTLMargin_CoversTheStepOfALateVoter"}},
 	},
 	{
 		name:         "clock_lead_is_unlimited",
