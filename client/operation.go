@@ -146,7 +146,7 @@ const (
 	Stale = onelogv1.Consistency_CONSISTENCY_STALE
 )
 
-// WithConsistency sets the consistency of a read.
+// WithConsistency sets the consistency of a read. If it is repeated, the last one applies.
 func WithConsistency(consistency Consistency) Option {
 	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
 		if message.Scan != nil {

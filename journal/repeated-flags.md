@@ -14,4 +14,5 @@
 
 `--if-absent --if-absent=false` dropped the condition, and a second `--cluster-name` replaced the guard against the wrong cluster.
 A reading of all flags added `--if-present`, `--cluster-id`, the flags of `import` that decide which lines it writes, and those of `recover` that select a backup or accept a loss.
+An independent check by a model added `--start-after` and `--limit` of `scan`. It also noted that the last `WithConsistency` of the Go client wins. That stays, because it changes no write and programs may override a default with it.
 Timeouts, certificates, the shape of a new cluster, and the settings of `server`, `dev`, `bench` and `chaos` can still be overridden, as `dev` does for its nodes.

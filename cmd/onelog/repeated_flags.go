@@ -10,7 +10,7 @@ import (
 // requestFlagNames decide what a request does. A second value would silently drop the first condition, bound or key.
 var requestFlagNames = []string{
 	"idempotency-key", "retention", "consistency", "if-version", "expected-value", "expected-version", "ttl", "file", "delta", "min", "max",
-	"if-absent", "if-present", "check", "restart", "checkpoint",
+	"if-absent", "if-present", "start-after", "limit", "check", "restart", "checkpoint",
 	"backup", "accept-data-loss", "accept-unidentified-backup", "accept-unfenced-nodes", "discard-damaged",
 }
 

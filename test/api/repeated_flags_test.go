@@ -13,7 +13,7 @@ import (
 func TestCommand_RefusesARequestFlagWithTwoValues(t *testing.T) {
 	for _, prefix := range []string{
 		"incr balance --idempotency-key", "incr balance --min", "put key value --if-absent", "delete key --if-present",
-		"put key value --cluster-name", "node remove 1 --cluster-id", "import file --restart", "recover --backup",
+		"put key value --cluster-name", "node remove 1 --cluster-id", "import file --restart", "recover --backup", "scan prefix --start-after",
 	} {
 		arguments := strings.Fields(prefix)
 		command, flag := arguments[:len(arguments)-1], arguments[len(arguments)-1]
