@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -156,9 +157,56 @@ func (s *store) verifyFiles(ctx context.Context, shard uint32, index uint64) err
 			nextIndex += uint64(len(entries))
 		}
 	}
-	limitRate := func(size int) error { return snapshot.WaitForBytes(ctx, s.snapshots.checksumRate, size) }
-	if err := s.engine.VerifyTables(keyspace.GetSpan(shard, s.shardCount), limitRate); err != nil {
+	if err := s.verifySharedTables(ctx); err != nil {
+		return err
+	}
+	if err := s.verifyTables(ctx, shard); err != nil {
 		return err
 	}
 	return s.checkIntact(shard)
+}
+
+func (s *store) limitChecksumRate(ctx context.Context) func(size int) error {
+	return func(size int) error { return snapshot.WaitForBytes(ctx, s.snapshots.checksumRate, size) }
+}
+
+// verifyTables reads a shard's own tables from the device, and starts a repair if one is damaged.
+func (s *store) verifyTables(ctx context.Context, shard uint32) error {
+	return s.engine.VerifyTables(keyspace.GetSpan(shard, s.shardCount), s.limitChecksumRate(ctx))
+}
+
+// verifySharedTables reads those of all shards, because damage to one costs every replica of the store.
+// Only a rebuild repairs it, so the store stops if no shard needs it for a majority.
+func (s *store) verifySharedTables(ctx context.Context) error {
+	err := s.engine.VerifySharedTables(s.limitChecksumRate(ctx))
+	if !errors.Is(err, disk.ErrCorrupt) {
+		return err
+	}
+	for _, w := range s.workers {
+		if hasMajorities, _ := callWorker(ctx, w, func() (bool, error) { return w.hasMajoritiesWithoutStore(), nil }); !hasMajorities {
+			s.logger.Error("a table of several shards is damaged, but a shard has no majority without this store", "error", err)
+			return err
+		}
+	}
+	return s.checkReadError(err)
+}
+
+// hasMajoritiesWithoutStore reports whether each replica is loaded, and a majority of its voters are on connected peers.
+func (w *worker) hasMajoritiesWithoutStore() bool {
+	for _, hosted := range w.replicas {
+		balance := 0
+		for _, member := range hosted.GetMembership().GetMembers() {
+			switch {
+			case member.Learner:
+			case !member.IsPlaceholder() && member.NodeId != w.store.identity.NodeId && w.store.transport.GetPeer(member.NodeId).GetLiveStoreID() == member.StoreId:
+				balance++
+			default:
+				balance--
+			}
+		}
+		if balance <= 0 {
+			return false
+		}
+	}
+	return len(w.unloaded) == 0
 }

@@ -248,6 +248,8 @@ func (v *service) GetChecksum(ctx context.Context, request *nodev1.GetChecksumRe
 		checksum, err := s.waitForChecksum(ctx, request.ShardId, request.Index)
 		if err == nil && request.VerifiesFiles {
 			err = s.verifyFiles(ctx, request.ShardId, request.Index)
+		} else if err == nil {
+			err = s.verifyTables(ctx, request.ShardId)
 		}
 		return checksum, err
 	})

@@ -22,5 +22,15 @@ func init() {
 			replacements: []replacement{{"internal/storage/engine/inspect.go", "disk.BypassPageCache(e.options.FS, deviceReadSize)", "e.options.FS"}},
 			tests:        []testName{nameProcessTest("TestSetReplicas_FindsDamageThatThePageCacheHides/table")},
 		},
+		{
+			name:         "scrub_reads_no_table_file",
+			replacements: []replacement{{"internal/node/service.go", "err = s.verifyTables(ctx, request.ShardId)", "err = nil"}},
+			tests:        []testName{nameSimulationTest("TestScrub_RepairsATableWithOnlyAnAppliedState")},
+		},
+		{
+			name:         "file_verification_stops_needed_store",
+			replacements: []replacement{{"internal/node/checksum.go", "if balance <= 0 {", "if balance < -1 {"}},
+			tests:        []testName{nameSimulationTest("TestFileVerification_RebuildsAStoreWithADamagedSharedTableIfNoMajorityNeedsIt")},
+		},
 	}...)
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -34,7 +35,8 @@ func (e *Engine) CreateShards(ctx context.Context, shards []EmptyShard) error {
 	writer := tableWriter{engine: e}
 	defer writer.removeTables()
 	compareKeys := func(a, b EmptyShard) int { return bytes.Compare(a.Span.StateKey, b.Span.StateKey) }
-	shardsPerTable := (len(shards) + maxCreatedTableCount - 1) / maxCreatedTableCount
+	maxTableCount := cmp.Or(e.tuning.MaxCreatedTableCount, maxCreatedTableCount)
+	shardsPerTable := (len(shards) + maxTableCount - 1) / maxTableCount
 	for index, created := range slices.SortedFunc(slices.Values(shards), compareKeys) {
 		err := writer.addState(created.Span, storedState{applied: created.State, histogram: newExpiryHistogram()})
 		if count := index + 1; err == nil && (count%shardsPerTable == 0 || count == len(shards)) {

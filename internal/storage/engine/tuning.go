@@ -47,6 +47,8 @@ type Tuning struct {
 	RewriteChunkSize int
 	// MinMissCount is the least number of failed lookups that builds a key filter.
 	MinMissCount int64
+	// MaxCreatedTableCount replaces maxCreatedTableCount, unless it is 0.
+	MaxCreatedTableCount int
 }
 
 // GetDefaultTuning returns the production values.
