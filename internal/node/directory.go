@@ -118,7 +118,7 @@ func (d directory) eraseStore() error {
 	if err := d.checkStoreLabels(identity.StoreId); err != nil {
 		return err
 	}
-	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName)); err != nil {
+	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName), d.removeStoreLabels(rootName)); err != nil {
 		return err
 	}
 	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix,

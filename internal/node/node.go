@@ -205,7 +205,11 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	case <-s.ctx.Done():
 	}
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
-	return s.close()
+	err = s.close()
+	if labelError := n.directory.forgetRemovedLabels(identity.StoreId); labelError != nil {
+		n.config.Logger.Warn("cannot check the labels of the store", "error", labelError)
+	}
+	return err
 }
 
 // setPhase waits for a Join, SetTopology or EraseStore that is in progress.

@@ -14,6 +14,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -153,6 +154,9 @@ func newEngine(options Options) *Engine {
 	e.pebbleOptions = e.makePebbleOptions()
 	return e
 }
+
+// HasDatabase reports whether the names in a directory include the file that completes a database.
+func HasDatabase(names []string) bool { return slices.Contains(names, formatFileName) }
 
 // RefuseNewerFormat changes nothing, and returns only disk.ErrNewerFormat. Open reports every other error.
 func RefuseNewerFormat(options Options) error {

@@ -62,6 +62,9 @@ func (d directory) listFiles() (listing, error) {
 	return result, nil
 }
 
+// HasLog reports whether the names in a directory include the file without which no log opens.
+func HasLog(names []string) bool { return slices.Contains(names, controlName) }
+
 func parseSequence(name, suffix string) (uint64, bool) {
 	digits, found := strings.CutSuffix(name, suffix)
 	sequence, err := strconv.ParseUint(digits, 10, 64)
