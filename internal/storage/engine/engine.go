@@ -98,6 +98,9 @@ type Engine struct {
 	stats          Stats
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
+	// refreshCount numbers the calls of refreshStats, and storedRefreshNumber is that of stats.
+	refreshCount        atomic.Uint64
+	storedRefreshNumber uint64
 }
 
 // Open opens the engine in options.Directory. All that it recovers is durable

@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/dorellpay/onelog/internal/wakeup"
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
+)
 
 // Stats describes the engine. Counters start at 0 on Open.
 type Stats struct {
@@ -49,9 +53,18 @@ func (e *Engine) refreshStats() {
 	if len(e.GetDamage()) > 0 {
 		wakeup.Signal(e.damage.wakeup)
 	}
-	metrics := e.db.Metrics()
+	refreshNumber := e.refreshCount.Add(1)
+	e.storeMetrics(refreshNumber, e.db.Metrics())
+}
+
+// storeMetrics ignores metrics if a refresh that began later has ended, because that one has seen every earlier change.
+func (e *Engine) storeMetrics(refreshNumber uint64, metrics *pebble.Metrics) {
 	total := metrics.Total()
 	e.updateStats(func(stats *Stats) {
+		if refreshNumber < e.storedRefreshNumber {
+			return
+		}
+		e.storedRefreshNumber = refreshNumber
 		stats.TableBytes, stats.TableCount = metrics.Table.Local.LiveSize, uint64(total.TablesCount)
 		stats.Level0Depth = uint64(metrics.Levels[0].Sublevels)
 		stats.CompactionBytes = max(stats.CompactionBytes, total.TableBytesCompacted)
