@@ -18,6 +18,6 @@ Each rule only refuses a deletion, on a node that is not serving. Every earlier 
 
 **Cost.** A node with another store's volume waits for an operator. At first, so did [some with their own](own-volume-blocks-rebuild.md).
 
-**Limit.** A volume that only earlier releases have used has no label, and is still erased.
+**Limit.** A volume that only earlier releases have used has no label, and [was still erased](unlabeled-volume-erased.md).
 
 **Tests.** `TestRebuild_KeepsTheSubdirectoryOfAnotherCluster`, with one mutation for each of its four cases, and `TestRebuild_ErasesItsOwnSubdirectoriesWithoutAnIdentity`.

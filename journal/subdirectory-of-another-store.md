@@ -13,7 +13,7 @@ A missing label is added only once the store has opened. The first version added
 
 **Rejected.** Refusing a subdirectory without a label would also recognize the volumes of earlier releases. But a crash or a full disk can leave a store with only one label.
 
-**Limit.** A volume that this release has never opened has no label, and is taken for the store's own.
+**Limit.** A volume that this release has never opened has no label. It was taken for the store's own until a [third label](unlabeled-volume-erased.md) was added.
 
 **Cost.** The first start of a store creates two files.
 

@@ -1,7 +1,8 @@
-"""A rebuild erases another cluster's log/ volume that only an earlier release has used.
+"""A rebuild erases another cluster's log/ volume if only an earlier release has used both that volume and the rebuilt store.
 
-Cluster "payments" has three nodes of 504bdeb, and cluster "staging" five. Two nodes of each exchange their log/ volumes for 15 s.
-Expected: the last write of "payments" is readable once every volume is back. With --control, both clusters run this release.
+Cluster "payments" has three nodes of 504bdeb, and cluster "staging" five. Two nodes of each exchange their log/ volumes for 15 s,
+and those of "staging" are upgraded in the same step.
+Expected: the last write of "payments" is readable once every volume is back. With --control, "staging" runs this release from the start.
 """
 import os
 import signal
@@ -12,8 +13,9 @@ from leads_fleet import Fleet, require_setup, run_main
 
 
 def main(is_control: bool) -> int:
-    binary = BINARY if is_control else build_release("504bdeb")
-    with Fleet(3, ["--cluster-name", "payments"], binary) as fleet, Fleet(5, ["--cluster-name", "staging"]) as other_fleet:
+    binary = build_release("504bdeb")
+    other_binary = BINARY if is_control else binary
+    with Fleet(3, ["--cluster-name", "payments"], binary) as fleet, Fleet(5, ["--cluster-name", "staging"], other_binary) as other_fleet:
         fleet.environment["ONELOG_CLUSTER_NAME"], other_fleet.environment["ONELOG_CLUSTER_NAME"] = "payments", "staging"
         fleet.initialize_cluster(1, 3)
         other_fleet.initialize_cluster(1, 5)
@@ -32,6 +34,8 @@ def main(is_control: bool) -> int:
         lagging_node.stop_process(signal.SIGTERM)
         require_setup(fleet.send_until_definite("PUT", path, b"paid")[0] == 200, "put failed")
         exchange_volumes()
+        for node in other_fleet.nodes[:2]:
+            node.binary = BINARY
         other_fleet.start_nodes(other_fleet.nodes[:2])
         time.sleep(15)
         exchange_volumes()
