@@ -20,8 +20,11 @@ import (
 // skips a request beyond it, and reports that.
 const maxChecksumCount = 64
 
+// checksumPosition includes the replica, because a recovery replaces it with one whose log reuses the indexes.
+type checksumPosition struct{ replicaID, index uint64 }
+
 type checksumResult struct {
-	index    uint64
+	position checksumPosition
 	done     chan struct{}
 	checksum *nodev1.Checksum
 	err      error
@@ -41,7 +44,7 @@ type checksumRegistry struct {
 }
 
 // beginChecksum returns nil if too many checksums are running.
-func (c *checksumRegistry) beginChecksum(ctx context.Context, shard uint32, index uint64) *checksumResult {
+func (c *checksumRegistry) beginChecksum(ctx context.Context, shard uint32, position checksumPosition) *checksumResult {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.runningCount == maxChecksumCount {
@@ -53,7 +56,7 @@ func (c *checksumRegistry) beginChecksum(ctx context.Context, shard uint32, inde
 	if previous := c.latest[shard]; previous != nil && previous.waiterCount == 0 {
 		previous.cancel()
 	}
-	result := &checksumResult{index: index, done: make(chan struct{})}
+	result := &checksumResult{position: position, done: make(chan struct{})}
 	result.ctx, result.cancel = context.WithCancel(ctx)
 	c.runningCount++
 	c.latest[shard] = result
@@ -68,12 +71,12 @@ func (c *checksumRegistry) endChecksum(result *checksumResult) {
 	close(result.done)
 }
 
-// addWaiter returns the shard's latest result if it is at index, or else nil.
-func (c *checksumRegistry) addWaiter(shard uint32, index uint64) *checksumResult {
+// addWaiter returns the shard's latest result if it is at position, or else nil.
+func (c *checksumRegistry) addWaiter(shard uint32, position checksumPosition) *checksumResult {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	result := c.latest[shard]
-	if result == nil || result.index != index {
+	if result == nil || result.position != position {
 		return nil
 	}
 	result.waiterCount++
@@ -90,7 +93,7 @@ func (c *checksumRegistry) removeWaiter(shard uint32, result *checksumResult) {
 
 func (w *worker) ComputeChecksum(r *shard.Shard) {
 	s := w.store
-	result := s.checksums.beginChecksum(s.ctx, r.GetShard(), r.GetAppliedIndex())
+	result := s.checksums.beginChecksum(s.ctx, r.GetShard(), checksumPosition{r.GetID(), r.GetAppliedIndex()})
 	if result == nil {
 		return
 	}
@@ -118,11 +121,13 @@ func (w *worker) ComputeChecksum(r *shard.Shard) {
 func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64) (*nodev1.Checksum, error) {
 	deadline := time.Now().Add(progressTimeout)
 	for {
-		appliedIndex, err := callReplica(ctx, s, shard, func(hosted *hostedReplica) (uint64, error) { return hosted.GetAppliedIndex(), nil })
+		applied, err := callReplica(ctx, s, shard, func(hosted *hostedReplica) (checksumPosition, error) {
+			return checksumPosition{hosted.GetID(), hosted.GetAppliedIndex()}, nil
+		})
 		if err != nil {
 			return nil, err
 		}
-		if result := s.checksums.addWaiter(shard, index); result != nil {
+		if result := s.checksums.addWaiter(shard, checksumPosition{applied.replicaID, index}); result != nil {
 			defer s.checksums.removeWaiter(shard, result)
 			select {
 			case <-result.done:
@@ -131,8 +136,8 @@ func (s *store) waitForChecksum(ctx context.Context, shard uint32, index uint64)
 				return nil, context.Cause(ctx)
 			}
 		}
-		if appliedIndex >= index || time.Now().After(deadline) {
-			return nil, fmt.Errorf("%w: shard %d is at index %d and has no checksum at index %d", consensus.ErrRefused, shard, appliedIndex, index)
+		if applied.index >= index || time.Now().After(deadline) {
+			return nil, fmt.Errorf("%w: shard %d is at index %d and has no checksum at index %d", consensus.ErrRefused, shard, applied.index, index)
 		}
 		time.Sleep(consensus.TickInterval / 2)
 	}

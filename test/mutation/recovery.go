@@ -49,6 +49,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure")},
 	},
 	{
+		name:         "checksum_of_replaced_replica_returned",
+		replacements: []replacement{{"internal/node/checksum.go", "result.position != position", "result.position.index != position.index"}},
+		tests:        []testName{nameSimulationTest("TestRecover_LeavesNoChecksumOfTheReplacedReplica")},
+	},
+	{
 		name:         "fenced_stores_need_a_survivor",
 		replacements: []replacement{{"internal/backup/recover.go", "survey.adoptEmptyNodes(options.LostNodeIDs)", ""}},
 		tests:        []testName{nameSimulationTest("TestRecover_CopiesFencedStoresToEmptyNodesIfNoOtherStoreRemains/uninterrupted")},
