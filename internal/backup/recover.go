@@ -207,7 +207,8 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			return nil, fmt.Errorf("no running node can take shard %d; if a store is fenced, start an empty node at another node's address "+
 				"and do not name it as lost, and otherwise restore a backup into a new cluster", shardID)
 		}
-		if isServing {
+		if isServing && checkMajoritiesIntersect(shardID, report, shard.NodeIDs) != nil {
+			shard.NodeIDs = addUnplacedVoters(survey, shardID, shard.NodeIDs)
 			if err := checkMajoritiesIntersect(shardID, report, shard.NodeIDs); err != nil {
 				return nil, err
 			}
@@ -389,6 +390,21 @@ func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
 		}
 	}
 	return chosen
+}
+
+// addUnplacedVoters appends a shard's other running voters with disk space to nodeIDs, unless those are to become its placement.
+// A move publishes no new voter while most of the placement is lost, so such voters can be a majority indefinitely.
+func addUnplacedVoters(survey *cluster.Survey, shardID uint32, nodeIDs []uint32) []uint32 {
+	report, placed := &survey.Shards[shardID], survey.Topology.Shards[shardID].NodeIds
+	if !slices.Contains(placed, nodeIDs[0]) {
+		return nodeIDs
+	}
+	for _, member := range report.Membership.Members {
+		if !member.Learner && !slices.Contains(placed, member.NodeId) && report.FindReplica(member) != nil && !survey.Statuses[member.NodeId].IsDiskFull() {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
 }
 
 // executePlan fences the lost stores, and replaces the planned shards.
