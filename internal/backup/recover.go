@@ -70,10 +70,11 @@ type ShardRecovery struct {
 	isServing bool
 }
 
-// BlockedShard is not recovered, because the replica with its most recent log is damaged.
+// BlockedShard is not recovered, because the replica with its most recent log is damaged, or it has no intact copy.
 type BlockedShard struct {
 	ShardID uint32 `json:"shard_id"`
-	NodeID  uint32 `json:"node_id"`
+	// NodeID has the damaged replica. It is 0 if the shard has no intact copy.
+	NodeID uint32 `json:"node_id"`
 }
 
 // Recovery gives new memberships to shards that lost their majority for good.
@@ -94,7 +95,7 @@ type RecoveryOptions struct {
 	LostNodeIDs []uint32
 	// Backup may be nil, and is used for the shards of which no intact replica is as recent.
 	Backup *Directory
-	// DiscardsDamaged lets an intact copy replace a more recent one that is damaged.
+	// DiscardsDamaged lets an intact copy replace a more recent one that is damaged, and skips the shards without an intact copy.
 	DiscardsDamaged bool
 	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
 	AcceptsUnidentifiedBackup bool
@@ -215,10 +216,11 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 		}
 		if shardID != keyspace.MetadataShard {
 			source, err := chooseSource(ctx, shardID, sources.candidates[shardID], backup, options.DiscardsDamaged)
-			if err != nil {
+			// The fence then covers every store of the shard, so a wrong LostNodeIDs alone must not get here.
+			if err != nil && (!errors.Is(err, errNoCopy) || !options.DiscardsDamaged) {
 				return nil, err
 			}
-			if source.Status.Membership == nil {
+			if source.Status.GetMembership() == nil {
 				recovery.BlockedShards = append(recovery.BlockedShards, BlockedShard{shardID, source.NodeID})
 				if isServing {
 					// The shard would take writes beside the source's once the other shards are recovered.
@@ -272,15 +274,25 @@ func (s *ShardRecovery) setSource(source candidate) {
 
 // CheckBlockedShards returns an error that names the BlockedShards, if there are any.
 func (r *Recovery) CheckBlockedShards() error {
-	if len(r.BlockedShards) == 0 {
-		return nil
-	}
 	var descriptions []string
+	var missingIDs []uint32
 	for _, shard := range r.BlockedShards {
-		descriptions = append(descriptions, fmt.Sprintf("shard %d on node %d", shard.ShardID, shard.NodeID))
+		if shard.NodeID == 0 {
+			missingIDs = append(missingIDs, shard.ShardID)
+		} else {
+			descriptions = append(descriptions, fmt.Sprintf("shard %d on node %d", shard.ShardID, shard.NodeID))
+		}
 	}
-	return fmt.Errorf("%d shards are left as they are, because a damaged replica has their most recent log: %s; "+
-		"to discard its later writes, plan again with --backup or --discard-damaged", len(descriptions), strings.Join(descriptions, ", "))
+	var damagedErr, missingErr error
+	if len(descriptions) > 0 {
+		damagedErr = fmt.Errorf("%d shards are left as they are, because a damaged replica has their most recent log: %s; "+
+			"to discard its later writes, plan again with --backup or --discard-damaged", len(descriptions), strings.Join(descriptions, ", "))
+	}
+	if len(missingIDs) > 0 {
+		missingErr = fmt.Errorf("shards %v are left without a leader, because they have no intact copy; "+
+			"to recover them, repeat the command with --backup, or after one of their lost nodes has returned", missingIDs)
+	}
+	return errors.Join(damagedErr, missingErr)
 }
 
 // hasRunningMajority omits the replicas that are not loaded, which report no membership and do not vote.
