@@ -36,7 +36,8 @@ were not. 550 idle connections under `ulimit -n 512` ended a node.
 - The first version took a final unknown outcome for an earlier attempt's, and so removed the shard time that a client needs to renew its
   session. The simulation's clock step test found it.
 - 3,000 unread streams of 8 gets each exceeded the 16,384 requests that a shard admits, before any had been sized. Other clients' gets were
-  refused as `overloaded` meanwhile. That is the admission limit and remains; the test sends 4 gets per stream.
+  refused as `overloaded` meanwhile. The test therefore sent 4 gets per stream for a time. It sends 8 again, and passed 16 of 16 runs,
+  three on two cores and two with frozen processes. Which later fix removed the refusals was not traced.
 - With 1,000 stalled *connections* per node, 300 large gets of a prompt client did not finish in a minute, although the peak stayed at
   613 MiB. An account that releases bytes now counts as the newest. 30 such gets then finished within 15 s, and 300 still did not in a minute.
 - Of 4,000 concurrent HTTP gets of 1 MB on one shard, some are refused with 429 by the forwarder's rule for lasting overload. Counting the

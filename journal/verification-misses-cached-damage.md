@@ -13,6 +13,6 @@ A damaged entry starts a flush, and a damaged table a repair. The call fails unt
 
 **Cost.** The checked node reads the shard's tables a second time. The checksum's rate limit applies between files, not within one.
 
-**Limit.** A node of an earlier release ignores the field. At first, reads [used the page cache](page-cache-hides-damage.md), and damage in a [table of several shards](shared-table-blocks-check.md) started no repair.
+**Limit.** A node of an earlier release ignores the field: in `test/repro/earlier_release_hides_cached_damage.py`, 2 of 6 records are lost. At first, reads [used the page cache](page-cache-hides-damage.md), and damage in a [table of several shards](shared-table-blocks-check.md) started no repair.
 
 **Test.** `TestSetReplicaCount_FindsDamageThatOnlyARestartReads`, with the mutations `replicas_removed_without_reading_log` and `replicas_removed_without_reading_tables`.

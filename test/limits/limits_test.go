@@ -200,8 +200,8 @@ func TestLargeRequests_AllSucceedWithinTheMemoryBudget(t *testing.T) {
 			})
 		}},
 		{"unread streams", func(t *testing.T) {
-			// Together the batches stay below the 16,384 requests that a shard admits.
-			batch := &onelogv1.RequestBatch{Requests: slices.Repeat([]*onelogv1.Request{{Operations: []*onelogv1.Operation{newGet(0)}}}, 4)}
+			// Together the batches exceed the 16,384 requests that a shard admits.
+			batch := &onelogv1.RequestBatch{Requests: slices.Repeat([]*onelogv1.Request{{Operations: []*onelogv1.Operation{newGet(0)}}}, 8)}
 			for _, node := range nodes {
 				stub := dialNode(t, node)
 				for range 1000 {
