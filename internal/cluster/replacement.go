@@ -66,12 +66,15 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 		if err := planner.CheckFencedWrites(survey.Topology, accepted, survey.Statuses[nodeID], survey.getShardReport); err != nil {
 			return retry.MarkPermanent(fmt.Errorf("node %d: %w", nodeID, err))
 		}
-		if survey.checkReplacement(accepted) == nil {
-			return checkRebuild(accepted, survey.Statuses[nodeID])
+		// A damaged node would answer that it has joined, so it must be erased first.
+		reported := survey.Statuses[nodeID]
+		if survey.checkReplacement(accepted) != nil && reported.GetState() == nodev1.NodeStatus_STATE_EMPTY {
+			ctx, cancel := withChangeTimeout(ctx)
+			defer cancel()
+			if _, err := c.GetNode(address).Join(ctx, &nodev1.JoinRequest{Topology: survey.Topology, NodeId: nodeID, AcceptsLocation: true}); err != nil {
+				return err
+			}
 		}
-		ctx, cancel := withChangeTimeout(ctx)
-		defer cancel()
-		_, err := c.GetNode(address).Join(ctx, &nodev1.JoinRequest{Topology: survey.Topology, NodeId: nodeID, AcceptsLocation: true})
-		return err
+		return checkRebuild(accepted, reported)
 	})
 }
