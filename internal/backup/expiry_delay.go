@@ -1,9 +1,82 @@
 package backup
 
 import (
+	"context"
+	"io"
+	"math"
+	"time"
+
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+// The lost voters' clocks may have differed from the survivors' by clock.MaxDeviationMs in either direction.
+// For late ones, a recovered shard delays its expiries by that much. A record that the lost voters may have
+// found expired must not return, so the shard is installed only when its delayed time has passed those expiries.
+
+// maxExpiryWaitMs is the lead of the lost voters plus the delay.
+const maxExpiryWaitMs = 2 * clock.MaxDeviationMs
+
+// sourceExpiries describes the data records in the file from which a shard is recovered. A field is 0 without such a record.
+type sourceExpiries struct {
+	lastMs uint64
+	// lastDueMs is the last expiry time that the lost voters may have reached.
+	lastDueMs uint64
+}
+
+// getClockRange returns the earliest and the latest time in statuses.
+func getClockRange(statuses map[uint32]*nodev1.NodeStatus) (earliestMs, latestMs uint64) {
+	earliestMs = math.MaxUint64
+	for _, status := range statuses {
+		for _, timeMs := range []uint64{uint64(max(status.GetWallClockMs(), 0)), status.GetClusterTimeMs()} {
+			if timeMs != 0 {
+				earliestMs, latestMs = min(earliestMs, timeMs), max(latestMs, timeMs)
+			}
+		}
+	}
+	return earliestMs, latestMs
+}
+
+// readSourceExpiries reads the records, because the bounds in an applied state include deleted records, and earlier releases omit them.
+func readSourceExpiries(ctx context.Context, source Directory, shardID uint32, latestClockMs uint64) (expiries sourceExpiries, err error) {
+	err = readShardFile(source, shardID, io.Discard, func(receive snapshot.ReceiveFunc) error {
+		_, err := snapshot.Read(ctx, receive, nil, func(key, encoded []byte) error {
+			if len(key) < keyspace.PrefixSize || keyspace.GetKind(key) != keyspace.KindData {
+				return nil
+			}
+			record, err := keyspace.DecodeRecord(encoded)
+			expiries.lastMs = max(expiries.lastMs, record.ExpiresAt)
+			if record.ExpiresAt <= latestClockMs+clock.MaxDeviationMs {
+				expiries.lastDueMs = max(expiries.lastDueMs, record.ExpiresAt)
+			}
+			return err
+		})
+		return err
+	})
+	return expiries, err
+}
+
+// computeWait returns the time from a clock reading of earliestClockMs until the delayed time has passed lastDueMs.
+func (e sourceExpiries) computeWait(earliestClockMs uint64) time.Duration {
+	endMs := e.lastDueMs + clock.MaxDeviationMs
+	return time.Duration(min(endMs-min(endMs, earliestClockMs), maxExpiryWaitMs)) * time.Millisecond
+}
+
+// waitForDueExpiries returns the last expiry time in source, once no record can return by its installation.
+func (r *Recovery) waitForDueExpiries(ctx context.Context, shard ShardRecovery, source Directory) (lastExpiryMs uint64, err error) {
+	if shard.Source == SourceTopology {
+		return 0, nil
+	}
+	earliestMs, latestMs := getClockRange(r.survey.Statuses)
+	expiries, err := readSourceExpiries(ctx, source, shard.ShardID, latestMs)
+	// Any entry of a serving copy makes its replacement fail, so a wait could prevent that for good.
+	if wait := time.Until(r.startTime.Add(expiries.computeWait(earliestMs))); err == nil && wait > 0 && !shard.isServing {
+		err = clock.Sleep(ctx, wait)
+	}
+	return expiries.lastMs, err
+}
 
 // computeExpiryDelays returns one delay that covers those of source and the change to the new voters, or none.
 func (i installation) computeExpiryDelays(source *nodev1.AppliedState) []*nodev1.ExpiryDelay {
@@ -13,12 +86,11 @@ func (i installation) computeExpiryDelays(source *nodev1.AppliedState) []*nodev1
 			result.DelayMs, result.EndTimeMs = max(result.DelayMs, delay.DelayMs), max(result.EndTimeMs, delay.EndTimeMs)
 		}
 	}
-	if i.isRecovery {
+	if i.lastExpiryMs > source.ShardTimeMs {
 		// No survivor may have measured the lost voters' clocks, so they count as late by the most that agreeing clocks can be.
-		result.DelayMs = clock.MaxDeviationMs
-		result.EndTimeMs = max(result.EndTimeMs, source.LastExpiryMs, source.LastInheritedExpiryMs)
+		result.DelayMs, result.EndTimeMs = clock.MaxDeviationMs, max(result.EndTimeMs, i.lastExpiryMs)
 	}
-	if result.EndTimeMs <= source.ShardTimeMs {
+	if result.EndTimeMs == 0 {
 		return nil
 	}
 	return []*nodev1.ExpiryDelay{result}

@@ -36,8 +36,8 @@ type installation struct {
 	raiseCounter func(lastVersion uint64) uint64
 	// conditions is indexed by node ID. Without one, a node replaces no replica.
 	conditions map[uint32]*nodev1.RecoveryCondition
-	// isRecovery is false if the source is from another cluster.
-	isRecovery bool
+	// lastExpiryMs is the last expiry time of the source's data records. It is 0 if the source is from another cluster.
+	lastExpiryMs uint64
 }
 
 // createMembership returns voters on the nodes, with IDs from firstID.

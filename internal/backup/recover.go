@@ -87,6 +87,8 @@ type Recovery struct {
 	backup       *Directory
 	lostStoreIDs []uint64
 	recoveryID   uint64
+	// startTime follows the survey.
+	startTime time.Time
 }
 
 // RecoveryOptions describes a recovery.
@@ -421,6 +423,7 @@ func addUnplacedVoters(survey *cluster.Survey, shardID uint32, nodeIDs []uint32)
 
 // executePlan fences the lost stores, and replaces the planned shards.
 func (r *Recovery) executePlan(ctx context.Context, client *cluster.Client, directory Directory, onProgress cluster.ProgressFunc) error {
+	r.startTime = time.Now()
 	scratch, err := newScratchSpace(directory, r.Shards)
 	if err != nil {
 		return err
@@ -495,11 +498,15 @@ func (r *Recovery) recoverShard(ctx context.Context, client *cluster.Client, sha
 			return err
 		}
 	}
+	lastExpiryMs, err := r.waitForDueExpiries(ctx, shard, source)
+	if err != nil {
+		return err
+	}
 	conditions := make(map[uint32]*nodev1.RecoveryCondition)
 	for _, nodeID := range shard.NodeIDs {
 		conditions[nodeID] = r.newCondition(nodeID, shard)
 	}
 	now, slot := time.Now(), r.survey.getVersionSlot()
 	raiseCounter := func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now, slot) }
-	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, raiseCounter, conditions, true}.installMembers(ctx, shard.membership.Members)
+	return installation{client.Connections, r.survey.Topology, shard.ShardID, shard.membership, source, raiseCounter, conditions, lastExpiryMs}.installMembers(ctx, shard.membership.Members)
 }

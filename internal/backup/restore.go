@@ -63,7 +63,7 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	install := func(ctx context.Context, shardID uint32) error {
 		membership := createMembership(topology, getNodeIDs(shardID), 1)
 		raiseCounter := func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.VersionGap }
-		return installation{connections, topology, shardID, membership, directory, raiseCounter, nil, false}.installMembers(ctx, missing[shardID])
+		return installation{connections, topology, shardID, membership, directory, raiseCounter, nil, 0}.installMembers(ctx, missing[shardID])
 	}
 	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, installsPerNode, options.OnInstall, install); err == nil {
 		err = install(ctx, keyspace.MetadataShard)

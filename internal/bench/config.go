@@ -37,6 +37,8 @@ type Target struct {
 	Setup Driver
 	// WaitUntilReady, if set, follows the preload.
 	WaitUntilReady func(context.Context) error
+	// GetExpiryDelay, if set, returns how much later than their TTL the store's records expire at present.
+	GetExpiryDelay func(context.Context) time.Duration
 	// ShardCount maps keys to shards for the per-shard figures.
 	ShardCount uint32
 	// Monitor, if set, measures the server processes.

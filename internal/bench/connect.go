@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/discovery"
@@ -96,6 +98,7 @@ func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions)
 		}
 		return err
 	}
+	c.GetExpiryDelay = c.fetchExpiryDelay
 	options.Client.ClusterID = c.Routing.ClusterId
 	clients, err := c.connectClients(ctx, options)
 	if err != nil {
@@ -118,6 +121,38 @@ func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions)
 		c.Drivers, c.closers = []Driver{driver}, append(c.closers, driver.Close)
 	}
 	return err
+}
+
+// fetchExpiryDelay returns the longest expiry delay that is in effect. Only an administrator
+// gets a status, and without any, a cluster that was ever recovered counts as delayed.
+func (c *Connection) fetchExpiryDelay(ctx context.Context) (longest time.Duration) {
+	statuses := make([]*nodev1.NodeStatus, len(c.Routing.Nodes))
+	var group sync.WaitGroup
+	for index, node := range c.Routing.Nodes {
+		// A node that is down has no delay that the other voters lack.
+		group.Go(func() { statuses[index], _ = c.nodes.GetStatus(ctx, node.ClientAddress, false) })
+	}
+	group.Wait()
+	statuses = slices.DeleteFunc(statuses, func(status *nodev1.NodeStatus) bool { return status == nil })
+	if len(statuses) == 0 && c.Routing.Version >= nodev1.RecoveryGap {
+		return clock.MaxDeviationMs * time.Millisecond
+	}
+	for _, status := range statuses {
+		longest = max(longest, findExpiryDelay(status))
+	}
+	return longest
+}
+
+// findExpiryDelay omits the delays that have ended, which a membership keeps until its next change.
+func findExpiryDelay(status *nodev1.NodeStatus) (longest time.Duration) {
+	for _, replica := range status.GetReplicas() {
+		for _, delay := range replica.Membership.GetExpiryDelays() {
+			if delay.EndTimeMs+uint64(delay.DelayMs) > status.ClusterTimeMs {
+				longest = max(longest, time.Duration(delay.DelayMs)*time.Millisecond)
+			}
+		}
+	}
+	return longest
 }
 
 func (c *Connection) connectClients(ctx context.Context, options ConnectOptions) ([]Driver, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -225,6 +226,30 @@ func TestLoad_ChecksExpiryOfTokens(t *testing.T) {
 				require.Positive(t, report.Verification.ExpiredTokenCount)
 			}
 		})
+	}
+}
+
+func TestLoad_ToleratesOnlyTheExpiryDelayThatTheStoreReports(t *testing.T) {
+	const delay = 10 * time.Second
+	for reportedDelay, isVerified := range map[time.Duration]bool{0: false, delay / 2: false, delay: true} {
+		synctest.Test(t, func(t *testing.T) {
+			load := startRequests(t, newMemoryStore(t), Config{KeyCount: 10, TokenTTL: time.Millisecond, isTimeSimulated: true}, 1000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+				if r = r.CloneVT(); r.Operations[0].TtlMs != 0 {
+					r.Operations[0].TtlMs += uint64(delay.Milliseconds())
+				}
+				return s.executeRequest(r)
+			})
+			load.target.GetExpiryDelay = func(context.Context) time.Duration { return reportedDelay }
+			time.Sleep(delay - time.Second)
+			require.Equal(t, isVerified, load.Finish(t.Context()).CheckVerified() == nil, "reported delay %s", reportedDelay)
+		})
+	}
+}
+
+func TestFindExpiryDelay_OmitsDelaysThatHaveEnded(t *testing.T) {
+	membership := &nodev1.Membership{ExpiryDelays: []*nodev1.ExpiryDelay{{DelayMs: 10_000, EndTimeMs: 50_000}}}
+	for clusterTimeMs, expected := range map[uint64]time.Duration{59_999: 10 * time.Second, 60_000: 0} {
+		require.Equal(t, expected, findExpiryDelay(&nodev1.NodeStatus{ClusterTimeMs: clusterTimeMs, Replicas: []*nodev1.ReplicaStatus{{Membership: membership}}}))
 	}
 }
 

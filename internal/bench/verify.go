@@ -101,10 +101,14 @@ func (m *model) collectTokens() []token {
 
 func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
 	tokens := l.model.collectTokens()
+	lateMargin := expiryMargin
+	if len(tokens) > 0 && l.target.GetExpiryDelay != nil {
+		lateMargin += l.target.GetExpiryDelay(ctx)
+	}
 	var liveCount, expiredCount, deletedCount atomic.Uint64
 	err := l.runBatch(ctx, "verify tokens", len(tokens), func(index int) batchItem {
 		t := &tokens[index]
-		mustBeAbsent := l.getTime() > t.acknowledged+l.TokenTTL+expiryMargin
+		mustBeAbsent := l.getTime() > t.acknowledged+l.TokenTTL+lateMargin
 		return l.newCheckedRead(l.dataset.appendTokenKey(newKeyBuffer(), t.rank, t.stamp), func(actual *onelogv1.Result) error {
 			if t.version == 0 {
 				deletedCount.Add(1)

@@ -49,6 +49,8 @@ type Bounds struct {
 	Expiry, TTLStart int64
 	// Latest is the latest clock that agrees with cluster time, and MaxVoterLag its lead over the earliest voter.
 	Latest, MaxVoterLag int64
+	// ExpiryDelay is how far DelayExpiry has lowered Expiry.
+	ExpiryDelay int64
 	// PendingSlew is how far the steady clock has yet to slew forward.
 	PendingSlew int64
 	// LacksMajority is set if no majority of the voters has a reading.
@@ -127,7 +129,10 @@ func (r *Readings) HasProvisionalReading(voters []Voter, offset int64) bool {
 }
 
 // DelayExpiry lowers Expiry by delayMs, as far as it still agrees with cluster time.
-func (b *Bounds) DelayExpiry(delayMs int64) { b.Expiry = max(b.Expiry-delayMs, -MaxDeviationMs) }
+func (b *Bounds) DelayExpiry(delayMs int64) {
+	delayed := max(b.Expiry-delayMs, -MaxDeviationMs)
+	b.Expiry, b.ExpiryDelay = delayed, b.ExpiryDelay+max(b.Expiry-delayed, 0)
+}
 
 // GetTTLMargin returns the start of a TTL of ttlMs minus Expiry, plus the most that a slew can take from it.
 // A wall clock can step at any later time, so the margin does not depend on a pending slew. A nil Bounds has no margin.

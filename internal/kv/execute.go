@@ -135,6 +135,9 @@ func newPutRecord(operation *onelogv1.Operation, time requestTime) keyspace.Reco
 	next := keyspace.Record{Value: operation.Value, ExpiresAt: operation.ExpiresAtMs}
 	if operation.TtlMs != 0 {
 		next.ExpiresAt = time.getExpiry(operation.TtlMs)
+	} else if time.isDelayedExpiry(next.ExpiresAt) && len(operation.Imported.GetIdempotencyKey()) == 0 {
+		// The delay protects running TTLs, and this time has passed.
+		next.ExpiresAt = time.deadline
 	}
 	return next
 }

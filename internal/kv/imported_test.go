@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -152,4 +153,18 @@ func TestImportedResult_KeepsItsExpiryWhileMeasuredTimeIsAhead(t *testing.T) {
 	stored, err := keyspace.DecodeRecord(shard.engine[string(newTask(message).appendKey(nil, 0))])
 	require.NoError(t, err)
 	require.EqualValues(t, expiresAtMs, shard.state.time.ToDeadline(stored.ExpiresAt))
+}
+
+func TestImportedPut_IsAbsentIfOnlyAnExpiryDelayWouldKeepIt(t *testing.T) {
+	shard, bounds := newTestShard(t), &clock.Bounds{}
+	bounds.DelayExpiry(clock.MaxDeviationMs)
+	shard.evaluator.SetClockBounds(bounds)
+	shard.importRecord(1, "expired", 7, shard.now+clock.MaxDeviationMs)
+	shard.importRecord(1, "live", 8, shard.now+clock.MaxDeviationMs+1)
+	unversioned := buildPut("unversioned", nil, 0)
+	unversioned.Operations[0].ExpiresAtMs = shard.now + clock.MaxDeviationMs
+	shard.executeRequest(unversioned)
+	require.False(t, shard.isPresent("expired"))
+	require.False(t, shard.isPresent("unversioned"))
+	require.True(t, shard.isPresent("live"))
 }

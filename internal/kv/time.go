@@ -59,6 +59,11 @@ func (t requestTime) getExpiry(ttlMs uint64) uint64 {
 	return max(t.now+t.bounds.GetTTLMargin(ttlMs), t.deadline) + ttlMs
 }
 
+// isDelayedExpiry reports whether only an expiry delay keeps a record that expires at expiresAt.
+func (t requestTime) isDelayedExpiry(expiresAt uint64) bool {
+	return t.bounds != nil && expiresAt > max(t.deadline, t.now) && expiresAt <= t.now+uint64(t.bounds.ExpiryDelay)
+}
+
 // advanceTime sets the time of a new entry. now is cluster time, or 0 if that is
 // unknown. It reports whether the entry must carry the retention lag.
 //

@@ -13,8 +13,13 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "recover_ignores_lost_clocks",
-		replacements: []replacement{{"internal/backup/recover.go", "conditions, true}", "conditions, false}"}},
+		replacements: []replacement{{"internal/backup/recover.go", "conditions, lastExpiryMs}", "conditions, 0 * lastExpiryMs}"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks")},
+	},
+	{
+		name:         "recover_revives_expired_record",
+		replacements: []replacement{{"internal/backup/expiry_delay.go", "wait > 0 &&", "false &&"}},
+		tests:        []testName{nameSimulationTest("TestRecover_RevivesNoRecordWhoseExpiryTheSurvivorsHaveMissed")},
 	},
 	{
 		name:         "first_deadline_ignores_suspension",

@@ -124,3 +124,34 @@ func TestRecover_RevivesNoRecordAndDelaysExpiriesOnlyUntilTheEarlierTTLsEnd(t *t
 		})
 	}
 }
+
+func TestRecover_RevivesNoRecordWhoseExpiryTheSurvivorsHaveMissed(t *testing.T) {
+	for name, lostLead := range map[string]time.Duration{"equal clocks": 0, "lost clocks are ahead": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runBubble(t, newOptions(), func(s *simulation) {
+				s.startNodes()
+				require.NoError(s.t, s.initializeCluster())
+				s.waitUntilHealthy()
+				s.createWorkload()
+				lost, survivors := s.nodes[:3], s.nodes[3:]
+				setClocks(lostLead, lost...)
+				s.acceptWallClocks()
+				time.Sleep(2 * time.Second)
+				key := s.putToken(6 * time.Second)
+				time.Sleep(time.Second)
+				for _, machine := range survivors {
+					machine.crashProcess(simdisk.ProcessCrash)
+				}
+				time.Sleep(6 * time.Second)
+				require.Empty(s.t, s.readValue(key))
+				s.loseMajority(lost...)
+				for _, machine := range survivors {
+					machine.startProcess()
+				}
+				require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+				require.Empty(s.t, s.readValue(key))
+			})
+		})
+	}
+}
