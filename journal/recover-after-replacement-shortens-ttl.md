@@ -21,7 +21,7 @@ In the last case a TTL of 70 s lasted 62.2 s. Store IDs in the file `clock-leads
 - The clocks that date sessions and calls are then 10 s ahead of shard time. The limits on both already allow for a delay of 10 s.
 
 **Cost.** All records of a recovered shard expire 10 s late until its longest earlier TTL has ended, also with equal clocks. With tokens of 24 hours, a lease of 1 s lasts 11 s for a day.
-If the source is a backup or a lagging replica that lacks the entry of an expiry, the record exists again until 10 s after that expiry, like one whose delete was lost.
+If the source is a backup or a lagging replica that lacks the entry of an expiry, the record existed again until 10 s after that expiry, which needed [another fix](recover-revives-expired-record.md).
 The `recover` command of an earlier release gets no lags from upgraded nodes, and delays by 100 ms.
 
 **Limit.** A shard's time is never more than 10 s behind cluster time. A lost majority that was further behind the new cluster time is the case of [a drifting clock](drifting-clock-shortens-ttl.md).
