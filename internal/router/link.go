@@ -33,7 +33,7 @@ const (
 	descriptorDelay = 2 * time.Second
 	// maxNewLinkCount exceeds the replicas that a shard can lose.
 	maxNewLinkCount = 3
-	// connectTimeout lasts until the node's first message.
+	// connectTimeout lasts until the node's first message, and between the messages of a draining stream.
 	connectTimeout = 3 * time.Second
 )
 

@@ -50,3 +50,28 @@ func TestDo_ReplacesConnectionThatStaysSilent(t *testing.T) {
 		requireAppliedBy(t, 1, f.sendWrite(1, 3*time.Second))
 	})
 }
+
+func TestLink_ClosesADrainingStreamThatStaysSilent(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		var generation atomic.Int32
+		var err error
+		f.client, err = client.New(t.Context(), client.Config{
+			Endpoints: []string{servertest.GetAddress(3)},
+			DialContext: func(ctx context.Context, address string) (net.Conn, error) {
+				connection, err := f.Network.Dial(ctx, address)
+				return stallingConnection{connection, &generation, generation.Load()}, err
+			},
+		})
+		require.NoError(t, err)
+		defer f.client.Close()
+		f.SetHandler(servertest.NewLeaderHandler(1))
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
+		// The node does not receive the end of the client's input, so it never ends the stream.
+		generation.Add(1)
+		select {
+		case <-f.Nodes[1].Drain():
+		case <-time.After(4 * time.Second):
+			t.Fatal("expected the client to close the connection within 4 s")
+		}
+	})
+}

@@ -49,12 +49,15 @@ func (l *link) runStream() error {
 	var certificateName atomic.Pointer[string]
 	dialer := l.router.config.Dialer
 	dialer.TLS = observeCertificate(dialer.TLS, &certificateName)
-	isFirst := true
+	isFirst, isDraining := true, false
 	dialer.OnProgress = func() {
 		// The first batch must name the node before the link is usable.
 		if !isFirst {
 			l.progressAt.Store(int64(l.router.getNow()))
 			l.receiveBatch(new(onelogv1.ResponseBatch), nil, false)
+		}
+		if isDraining {
+			connectTimer.Reset(connectTimeout)
 		}
 	}
 	openStream := dialer.OpenGRPCStream
@@ -85,6 +88,10 @@ func (l *link) runStream() error {
 			connectTimer.Stop()
 			l.endFirstDial()
 			sender.Go(func() { l.sendBatches(ctx, stream, certificateName.Load()) })
+		}
+		// A draining stream carries no ping, so only this timer ends its silence.
+		if isDraining = isDraining || batch.Draining; isDraining {
+			connectTimer.Reset(connectTimeout)
 		}
 	}
 }
