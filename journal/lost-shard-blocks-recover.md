@@ -6,10 +6,11 @@
 
 **Cause.** A shard without a source ended the whole plan.
 
-**Fix.** With `--discard-damaged`, such a shard is left as it is, like one whose source is damaged. The command recovers the others, and then fails. The default refusal stays and names the flag, because it also catches a forgotten `--backup` or a wrong `--lost-nodes`.
+A shard whose only copy is a damaged file of the backup has the same effect.
 
-**Why it is safe.** The fence covers the skipped shard's stores, but the controller erases none while a shard has no leader. On real processes, a later `recover` restored the skipped shards from a backup, from all returned nodes, and from one that returned after empty nodes had replaced all.
+**Not fixed.** Commit eb291a3 skipped such a shard with `--discard-damaged`. On real processes, a later `recover` restored it from a backup or from returned nodes. A second check by a model then let the recovered shards take writes that forked from those of the lost nodes.
+When those nodes returned, the two histories of one shard ended every plan, so no command reached the intact replicas of the skipped shards. `status` did not show their stores as kept either. The refusal changes nothing and keeps that return possible, so the commit was reverted.
 
-**Limit.** Without any copy, the shard stays without a leader. So damaged nodes must be started empty, and the shard's nodes cannot be removed.
+A fix must also skip a serving shard with two histories, and report the stores of a skipped shard as kept.
 
-**Test.** `TestRecover_SkipsAShardWithoutACopyOnlyOnRequestAndRecoversItLater`.
+**Test.** `test/repro/lost_shard_blocks_recover.py` is an expected failure.

@@ -36,7 +36,7 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 	var options backup.RecoveryOptions
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false, "confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
 	set.BoolVar(&options.AcceptsUnfencedNodes, "accept-unfenced-nodes", false, "in a cluster of format version 1, confirm that no lost node will run release 1.0.0 again")
-	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent, and skip the shards without any")
+	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.LostNodeIDs, err = parseIDs("node", *lostNodes); err != nil {

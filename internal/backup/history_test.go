@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,28 +83,6 @@ func TestPlanFromSurvey_KeepsTheWritesOfEachHistory(t *testing.T) {
 			require.Equal(t, test.sourceNodeID, recovery.Shards[len(recovery.Shards)-1].SourceNodeID)
 		})
 	}
-}
-
-// Nodes 2 to 5 are fenced, so the move to nodes 6 and 7 cannot be published.
-func TestPlanFromSurvey_ReplacesTheVotersOutsideThePlacementOfAnOutdatedCopy(t *testing.T) {
-	topology := &nodev1.Topology{ReplicaCount: 5, Shards: []*nodev1.Placement{{NodeIds: []uint32{1}}, {NodeIds: []uint32{1, 2, 3, 4, 5}}}}
-	statuses, voterIDs := make(map[uint32]*nodev1.NodeStatus), []uint32{1, 6, 7}
-	for nodeID := uint32(1); nodeID <= 7; nodeID++ {
-		status := &nodev1.NodeStatus{State: nodev1.NodeStatus_STATE_DAMAGED, IsFenced: true, Node: &nodev1.NodeDescriptor{Id: nodeID, StoreId: uint64(nodeID)}}
-		status.Replicas = []*nodev1.ReplicaStatus{newHistoryReplica(nodeID, 0, 2, 11, 1, 2, 3, 4, 5)}
-		if slices.Contains(voterIDs, nodeID) {
-			status.State, status.IsFenced, status.Replicas[0] = nodev1.NodeStatus_STATE_ACTIVE, false, newHistoryReplica(nodeID, 1, 9, 30, voterIDs...)
-			status.Replicas[0].IsUnmodifiedCopy = true
-		}
-		topology.Nodes, statuses[nodeID] = append(topology.Nodes, status.Node), status
-	}
-	survey := newRecoverySurvey(&cluster.Survey{Topology: topology, Statuses: statuses, Shards: planner.MergeReports(topology, statuses)})
-	recovery, err := planFromSurvey(t.Context(), survey, RecoveryOptions{}, false, nil)
-	require.NoError(t, err)
-	shard := recovery.Shards[len(recovery.Shards)-1]
-	require.Equal(t, SourceFencedReplica, shard.Source)
-	require.Equal(t, voterIDs, shard.NodeIDs)
-	require.Empty(t, recovery.listNewPlacements())
 }
 
 func TestCheckReleases_RefusesASurvivorOfAnEarlierRelease(t *testing.T) {

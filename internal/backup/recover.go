@@ -70,11 +70,10 @@ type ShardRecovery struct {
 	isServing bool
 }
 
-// BlockedShard is not recovered, because the replica with its most recent log is damaged, or it has no intact copy.
+// BlockedShard is not recovered, because the replica with its most recent log is damaged.
 type BlockedShard struct {
 	ShardID uint32 `json:"shard_id"`
-	// NodeID has the damaged replica. It is 0 if the shard has no intact copy.
-	NodeID uint32 `json:"node_id"`
+	NodeID  uint32 `json:"node_id"`
 }
 
 // Recovery gives new memberships to shards that lost their majority for good.
@@ -97,7 +96,7 @@ type RecoveryOptions struct {
 	LostNodeIDs []uint32
 	// Backup may be nil, and is used for the shards of which no intact replica is as recent.
 	Backup *Directory
-	// DiscardsDamaged lets an intact copy replace a more recent one that is damaged, and skips the shards without an intact copy.
+	// DiscardsDamaged lets an intact copy replace a more recent one that is damaged.
 	DiscardsDamaged bool
 	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
 	AcceptsUnidentifiedBackup bool
@@ -210,19 +209,17 @@ func planFromSurvey(ctx context.Context, sources *recoverySurvey, options Recove
 			return nil, fmt.Errorf("no running node can take shard %d; if a store is fenced, start an empty node at another node's address "+
 				"and do not name it as lost, and otherwise restore a backup into a new cluster", shardID)
 		}
-		if isServing && checkMajoritiesIntersect(shardID, report, shard.NodeIDs) != nil {
-			shard.NodeIDs = addUnplacedVoters(survey, shardID, shard.NodeIDs)
+		if isServing {
 			if err := checkMajoritiesIntersect(shardID, report, shard.NodeIDs); err != nil {
 				return nil, err
 			}
 		}
 		if shardID != keyspace.MetadataShard {
 			source, err := chooseSource(ctx, shardID, sources.candidates[shardID], backup, options.DiscardsDamaged)
-			// The fence then covers every store of the shard, so a wrong LostNodeIDs alone must not get here.
-			if err != nil && (!errors.Is(err, errNoCopy) || !options.DiscardsDamaged) {
+			if err != nil {
 				return nil, err
 			}
-			if source.Status.GetMembership() == nil {
+			if source.Status.Membership == nil {
 				recovery.BlockedShards = append(recovery.BlockedShards, BlockedShard{shardID, source.NodeID})
 				if isServing {
 					// The shard would take writes beside the source's once the other shards are recovered.
@@ -276,25 +273,15 @@ func (s *ShardRecovery) setSource(source candidate) {
 
 // CheckBlockedShards returns an error that names the BlockedShards, if there are any.
 func (r *Recovery) CheckBlockedShards() error {
+	if len(r.BlockedShards) == 0 {
+		return nil
+	}
 	var descriptions []string
-	var missingIDs []uint32
 	for _, shard := range r.BlockedShards {
-		if shard.NodeID == 0 {
-			missingIDs = append(missingIDs, shard.ShardID)
-		} else {
-			descriptions = append(descriptions, fmt.Sprintf("shard %d on node %d", shard.ShardID, shard.NodeID))
-		}
+		descriptions = append(descriptions, fmt.Sprintf("shard %d on node %d", shard.ShardID, shard.NodeID))
 	}
-	var damagedErr, missingErr error
-	if len(descriptions) > 0 {
-		damagedErr = fmt.Errorf("%d shards are left as they are, because a damaged replica has their most recent log: %s; "+
-			"to discard its later writes, plan again with --backup or --discard-damaged", len(descriptions), strings.Join(descriptions, ", "))
-	}
-	if len(missingIDs) > 0 {
-		missingErr = fmt.Errorf("shards %v are left without a leader, because they have no intact copy; "+
-			"to recover them, repeat the command with --backup, or after one of their lost nodes has returned", missingIDs)
-	}
-	return errors.Join(damagedErr, missingErr)
+	return fmt.Errorf("%d shards are left as they are, because a damaged replica has their most recent log: %s; "+
+		"to discard its later writes, plan again with --backup or --discard-damaged", len(descriptions), strings.Join(descriptions, ", "))
 }
 
 // hasRunningMajority omits the replicas that are not loaded, which report no membership and do not vote.
@@ -404,21 +391,6 @@ func chooseNodes(survey *cluster.Survey, shardID uint32) []uint32 {
 		}
 	}
 	return chosen
-}
-
-// addUnplacedVoters appends a shard's other running voters with disk space to nodeIDs, unless those are to become its placement.
-// A move publishes no new voter while most of the placement is lost, so such voters can be a majority indefinitely.
-func addUnplacedVoters(survey *cluster.Survey, shardID uint32, nodeIDs []uint32) []uint32 {
-	report, placed := &survey.Shards[shardID], survey.Topology.Shards[shardID].NodeIds
-	if !slices.Contains(placed, nodeIDs[0]) {
-		return nodeIDs
-	}
-	for _, member := range report.Membership.Members {
-		if !member.Learner && !slices.Contains(placed, member.NodeId) && report.FindReplica(member) != nil && !survey.Statuses[member.NodeId].IsDiskFull() {
-			nodeIDs = append(nodeIDs, member.NodeId)
-		}
-	}
-	return nodeIDs
 }
 
 // executePlan fences the lost stores, and replaces the planned shards.

@@ -14,8 +14,6 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-var errNoCopy = errors.New("has no surviving replica, and no backup is given")
-
 // candidate is a copy of a shard from which it can be recovered.
 type candidate struct {
 	planner.Replica
@@ -125,7 +123,7 @@ func chooseSource(ctx context.Context, shardID uint32, replicas []candidate, bac
 	survivor, hasSurvivor := chooseCandidate(replicas, backup != nil || discardsDamaged)
 	if backup == nil {
 		if !hasSurvivor {
-			return candidate{}, fmt.Errorf("shard %d %w; to recover only the other shards, add --discard-damaged", shardID, errNoCopy)
+			return candidate{}, fmt.Errorf("shard %d has no surviving replica, and no backup is given", shardID)
 		}
 		return survivor, nil
 	}
