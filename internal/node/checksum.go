@@ -181,37 +181,11 @@ func (s *store) verifyTables(ctx context.Context, shard uint32) error {
 }
 
 // verifySharedTables reads those of all shards, because damage to one costs every replica of the store.
-// Only a rebuild repairs it, so the store stops if no shard needs it for a majority.
+// The store keeps running: its memberships can lag behind a removal that makes a shard depend on it.
 func (s *store) verifySharedTables(ctx context.Context) error {
 	err := s.engine.VerifySharedTables(s.limitChecksumRate(ctx))
-	if !errors.Is(err, disk.ErrCorrupt) {
-		return err
+	if errors.Is(err, disk.ErrCorrupt) {
+		s.logger.Error("a table of several shards is damaged; if that lasts, restore the replica count, and then start this node with an empty data directory", "error", err)
 	}
-	for _, w := range s.workers {
-		if hasMajorities, _ := callWorker(ctx, w, func() (bool, error) { return w.hasMajoritiesWithoutStore(), nil }); !hasMajorities {
-			s.logger.Error("a table of several shards is damaged, but a shard has no majority without this store", "error", err)
-			return err
-		}
-	}
-	return s.checkReadError(err)
-}
-
-// hasMajoritiesWithoutStore reports whether each replica is loaded, and a majority of its voters are on connected peers.
-func (w *worker) hasMajoritiesWithoutStore() bool {
-	for _, hosted := range w.replicas {
-		balance := 0
-		for _, member := range hosted.GetMembership().GetMembers() {
-			switch {
-			case member.Learner:
-			case !member.IsPlaceholder() && member.NodeId != w.store.identity.NodeId && w.store.transport.GetPeer(member.NodeId).GetLiveStoreID() == member.StoreId:
-				balance++
-			default:
-				balance--
-			}
-		}
-		if balance <= 0 {
-			return false
-		}
-	}
-	return len(w.unloaded) == 0
+	return err
 }

@@ -28,9 +28,9 @@ func init() {
 			tests:        []testName{nameSimulationTest("TestScrub_RepairsATableWithOnlyAnAppliedState")},
 		},
 		{
-			name:         "file_verification_stops_needed_store",
-			replacements: []replacement{{"internal/node/checksum.go", "if balance <= 0 {", "if balance < -1 {"}},
-			tests:        []testName{nameSimulationTest("TestFileVerification_RebuildsAStoreWithADamagedSharedTableIfNoMajorityNeedsIt")},
+			name:         "file_verification_omits_shared_tables",
+			replacements: []replacement{{"internal/node/checksum.go", "if err := s.verifySharedTables(ctx); err != nil {", "if err := s.verifySharedTables(ctx); err != nil && false {"}},
+			tests:        []testName{nameSimulationTest("TestFileVerification_FailsForADamagedSharedTableAndKeepsTheStore")},
 		},
 	}...)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/storage/engine"
-	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -56,7 +55,7 @@ func (n *simNode) verifyFiles() error {
 }
 
 // The first applied states of two shards share each table. The damaged one lacks testedShard.
-func TestFileVerification_RebuildsAStoreWithADamagedSharedTableIfNoMajorityNeedsIt(t *testing.T) {
+func TestFileVerification_FailsForADamagedSharedTableAndKeepsTheStore(t *testing.T) {
 	options := newDamageOptions().keepMarkers()
 	options.nodeCount, options.replicaCount, options.shardCount = 3, 3, 5
 	options.engineTuning.MaxCreatedTableCount = 3
@@ -68,16 +67,10 @@ func TestFileVerification_RebuildsAStoreWithADamagedSharedTableIfNoMajorityNeeds
 		require.Less(s.t, table.FirstSlot, table.LastSlot)
 		require.NoError(s.t, machine.getDisk().FlipBit(dataDirectory+"/tables/"+table.File, 8*20))
 
-		s.nodes[2].crashProcess(simdisk.ProcessCrash)
-		time.Sleep(time.Second)
 		require.ErrorContains(s.t, machine.verifyFiles(), table.File)
-		require.Equal(s.t, nodev1.NodeStatus_STATE_ACTIVE, machine.requireStatus().State)
-
-		s.nodes[2].startProcess()
-		s.waitUntilHealthy()
-		s.monitor.allowDamage(machine)
-		require.Error(s.t, machine.verifyFiles())
-		machine.waitUntilRebuilt(storeID)
-		require.NoError(s.t, machine.verifyFiles())
+		time.Sleep(10 * time.Second)
+		status := machine.requireStatus()
+		require.Equal(s.t, nodev1.NodeStatus_STATE_ACTIVE, status.State)
+		require.Equal(s.t, storeID, status.Node.StoreId)
 	})
 }
