@@ -16,6 +16,7 @@ The rule only refuses, and these cases keep it from refusing the store's own vol
 - A new volume with unrelated files has neither of those names.
 
 **Rejected.** The first version stored the ID in a file's content. One unreadable sector would then have stopped every start.
+A start also failed to restrict the mode of the third label at first, which `TestCommands_CreateFilesForTheOwnerOnly` found.
 
 **Cost.** The first start creates one more file. The node waits until an operator empties the volume if that is a copy of its own from before the upgrade, or if its label was deleted while the node was stopped or before it was killed.
 

@@ -23,6 +23,13 @@ func RestrictDirectory(path string) error {
 		identityName + disk.TemporarySuffix, topologyName + disk.TemporarySuffix, damagedName, formerNodesName, discardName, preparedJoinName, clockLeadsName} {
 		failure = errors.Join(failure, restrictFile(filepath.Join(path, name)))
 	}
+	// The node reports a directory that it cannot list.
+	entries, _ := os.ReadDir(path)
+	for _, entry := range entries {
+		if isStoreLabel(entry.Name()) {
+			failure = errors.Join(failure, restrictFile(filepath.Join(path, entry.Name())))
+		}
+	}
 	for _, name := range []string{LogName, TablesName} {
 		// The separator makes the walk follow a subdirectory that is a link.
 		failure = errors.Join(failure, filepath.WalkDir(filepath.Join(path, name)+"/", func(path string, entry fs.DirEntry, _ error) error {
