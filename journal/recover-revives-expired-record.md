@@ -9,6 +9,9 @@
 **Fix.** `recover` reads the copy's records. The lost voters may have reached any expiry time up to 10 s after the survivors' latest clock. The command installs the shard only when the delayed time has passed the last of those, and at most 20 s after its plan.
 The wait lies between the copy and the installation, so to the cluster it is a slow copy. It stores nothing, and a repeated command computes it again.
 
+**A gap.** A second independent check by a model stepped the wall clocks forward by 8 s and restarted the survivors, and the lease returned for 3 s. Such a node reports no cluster time, and later continues its earlier steady clock.
+Its clock now counts as up to 10 s behind its wall clock (`TestGetClockRange_CoversTheSteadyClockOfANodeWithoutClusterTime`), which can only lengthen the wait.
+
 **Options not built.** A later logged time in the installed state would end TTLs early if the lost clocks were late. A refusal of reads in the nodes would need a new rule on every request path, which earlier releases would ignore.
 
 **Cost.** A shard with a record that expires within 10 s of the recovery is unavailable for up to 20 s longer. The command reads each shard's file once more.

@@ -35,6 +35,10 @@ func getClockRange(statuses map[uint32]*nodev1.NodeStatus) (earliestMs, latestMs
 				earliestMs, latestMs = min(earliestMs, timeMs), max(latestMs, timeMs)
 			}
 		}
+		// Without cluster time, a node can later continue a steady clock that is behind its wall clock.
+		if wallMs := status.GetWallClockMs(); status.GetClusterTimeMs() == 0 && wallMs > clock.MaxDeviationMs {
+			earliestMs = min(earliestMs, uint64(wallMs-clock.MaxDeviationMs))
+		}
 	}
 	return earliestMs, latestMs
 }

@@ -76,3 +76,10 @@ func TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource(t *testing.T) {
 	source.Membership.ExpiryDelays = []*nodev1.ExpiryDelay{{DelayMs: 900, EndTimeMs: 1000}, {DelayMs: 700, EndTimeMs: 2000}, {DelayMs: 300, EndTimeMs: 3000}}
 	require.Equal(t, []*nodev1.ExpiryDelay{{DelayMs: 700, EndTimeMs: 3000}}, installation{}.computeExpiryDelays(source))
 }
+
+func TestGetClockRange_CoversTheSteadyClockOfANodeWithoutClusterTime(t *testing.T) {
+	earliestMs, latestMs := getClockRange(map[uint32]*nodev1.NodeStatus{1: {WallClockMs: 100_000, ClusterTimeMs: 99_000}})
+	require.Equal(t, []uint64{99_000, 100_000}, []uint64{earliestMs, latestMs})
+	earliestMs, latestMs = getClockRange(map[uint32]*nodev1.NodeStatus{1: {WallClockMs: 100_000}, 2: nil})
+	require.Equal(t, []uint64{90_000, 100_000}, []uint64{earliestMs, latestMs})
+}
