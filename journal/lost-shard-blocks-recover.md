@@ -13,4 +13,4 @@ When those nodes returned, the two histories of one shard ended every plan, so n
 
 A fix must also skip a serving shard with two histories, and report the stores of a skipped shard as kept.
 
-**Test.** `test/repro/lost_shard_blocks_recover.py` is an expected failure.
+**Test.** `test/repro/lost_shard_blocks_recover.py` and `test/repro/damaged_backup_file_blocks_recover.py` are expected failures.
