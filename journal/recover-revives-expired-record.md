@@ -14,7 +14,7 @@ Its clock now counts as up to 10 s behind its wall clock (`TestGetClockRange_Cov
 
 **Options not built.** A later logged time in the installed state would end TTLs early if the lost clocks were late. A refusal of reads in the nodes would need a new rule on every request path, which earlier releases would ignore.
 
-**Cost.** A shard with a record that expires within 10 s of the recovery is unavailable for up to 20 s longer. The command reads each shard's file once more.
+**Cost.** A shard with a record that expires within 10 s of the recovery is unavailable for up to 20 s longer. It holds an installation slot meanwhile: behind two such shards, one without any TTL served after 22 s instead of 6.5 s. The command reads each shard's file once more.
 
 **Tests.** `TestRecover_RevivesNoRecordWhoseExpiryTheSurvivorsHaveMissed`, with the mutation `recover_revives_expired_record`, and `TestComputeWait_EndsWhenTheDelayedTimeHasPassedTheDueExpiries`.
 
