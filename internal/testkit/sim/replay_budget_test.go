@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -108,5 +109,64 @@ func TestChangeMembership_PassesToASuccessorWhileTheLeadersLogHasNoRoom(t *testi
 			}
 			return err
 		})
+	})
+}
+
+// Seed 822090. The comparison with the budget is expected to fail, so it is only logged: see journal/interrupted-snapshot-replay-bytes.md.
+func TestStart_AfterAnInterruptedSnapshotReplaysNoReplacedEntries(t *testing.T) {
+	const valueSize, stallDuration = 16 << 10, 3 * time.Second
+	options := newOptions()
+	options.shardCount, options.retentionBudget = 1, 4*options.replayBudget
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		s.stopWorkload()
+		writeBytes := func(size int64) {
+			for range size / valueSize {
+				s.applyRequest(newPut(s.getKey(testedShard, "filler"), strings.Repeat("v", valueSize)))
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		// The log retains its segments for the absent node.
+		absent, target := followers[0], followers[1]
+		absent.crashProcess(simdisk.ProcessCrash)
+		writeBytes(3 * options.replayBudget)
+		lastIndex := findReplica(target.requireStatus(), testedShard).LastIndex
+		target.crashProcess(simdisk.ProcessCrash)
+		writeBytes(options.retentionBudget + options.replayBudget)
+
+		// An installation stores the positions between its ingestion and the log's reset.
+		crashed := target.crashAtOperation(1, func(path string) bool {
+			return strings.HasSuffix(path, "POSITIONS") && isCalledFrom("(*Installer).commitTables") && !isCalledFrom("replaceSpan")
+		}, simdisk.ProcessCrash)
+		target.startProcess()
+		s.waitForEvent(crashed, "a crash after the ingestion")
+
+		// The reset of the shard's log stays pending. Opening the log writes a segment too, but before the positions.
+		endTime := time.Now().Add(stallDuration)
+		var isLogOpen atomic.Bool
+		target.setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind != simdisk.KindWrite {
+				return nil
+			}
+			if strings.HasSuffix(operation.Path, "POSITIONS") {
+				isLogOpen.Store(true)
+			} else if isLogOpen.Load() && strings.HasSuffix(operation.Path, ".segment") {
+				time.Sleep(time.Until(endTime))
+			}
+			return nil
+		})
+		target.startProcess()
+		status := target.requireStatus()
+		require.Positive(s.t, time.Until(endTime))
+		require.Greater(s.t, findReplica(status, testedShard).RecoveredFlushedIndex, lastIndex)
+		require.Zero(s.t, findReplica(status, testedShard).ReplayedEntryCount)
+		if err := options.checkLogBudgets(status); err != nil {
+			s.t.Logf("expected failure: %v", err)
+		} else {
+			s.t.Log("the expected failure did not occur")
+		}
+		time.Sleep(stallDuration + time.Second)
+		require.NoError(s.t, options.checkLogBudgets(target.waitUntilReady()))
+		s.startNodes()
+		s.startWorkload()
 	})
 }
