@@ -14,8 +14,6 @@ I had guessed that a stale moved file was counted. There was none.
 With log writes stalled to extend that interval, 60 of 60 schedules showed the excess and the throttling, and none exceeded the retention budget. Each then had a torn power loss during the moves, and passed all checks.
 By reading, the pinned segments also cannot be dropped for the reset itself, so a log without a spare on a full disk would wait for free space. That was not reproduced.
 
-**Open.** The start could set the flushed index of such a log to its stored commit index, but not above the index of the tables. With that change, the seed and 100 schedules of the test passed.
-It was left out, because the long runs of the simulation had begun without it, and the bug loses nothing.
+**Fix.** The start sets the flushed index of such a log to its stored commit index, but not above the index of the tables, because a log that starts after them counts as corrupt. For an erased replica it sets the commit index.
 
-**Test.** `TestStart_AfterAnInterruptedSnapshotReplaysNoReplacedEntries` requires that no entry is replayed, and that the gauge is within the budget after the reset. It logs the excess before the reset as an expected failure.
-The seed still fails with `REPLAY_SEED=822090`, so it is not in `fixedSeeds`.
+**Test.** `TestStart_AfterAnInterruptedSnapshotReplaysNoReplacedEntries` exceeded the budget with 60 of 60 schedules before, and with none of 100 afterwards. The seed is in `fixedSeeds`.

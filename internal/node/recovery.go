@@ -44,6 +44,7 @@ func (s *store) recoverReplicas() error {
 		case applied.Erased:
 			w.tombstones[shard] = applied.ReplicaId
 			if hasLog {
+				s.log.SetFlushedIndex(shard, stored.HardState.Commit)
 				w.batch.Remove(shard)
 			}
 			continue
@@ -54,6 +55,9 @@ func (s *store) recoverReplicas() error {
 		}
 		if hosted.recoveredIndex = applied.Index; keepsLog {
 			flushedIndexes[shard] = applied.Index
+		} else {
+			// The tables have replaced these entries, so they pin no segment while the reset is pending.
+			s.log.SetFlushedIndex(shard, min(stored.HardState.Commit, applied.Index))
 		}
 	}
 	if err := s.engine.StorePositions(); err != nil {

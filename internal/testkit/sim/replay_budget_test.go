@@ -112,7 +112,7 @@ func TestChangeMembership_PassesToASuccessorWhileTheLeadersLogHasNoRoom(t *testi
 	})
 }
 
-// Seed 822090. The comparison with the budget is expected to fail, so it is only logged: see journal/interrupted-snapshot-replay-bytes.md.
+// Seed 822090. See journal/interrupted-snapshot-replay-bytes.md.
 func TestStart_AfterAnInterruptedSnapshotReplaysNoReplacedEntries(t *testing.T) {
 	const valueSize, stallDuration = 16 << 10, 3 * time.Second
 	options := newOptions()
@@ -159,11 +159,7 @@ func TestStart_AfterAnInterruptedSnapshotReplaysNoReplacedEntries(t *testing.T) 
 		require.Positive(s.t, time.Until(endTime))
 		require.Greater(s.t, findReplica(status, testedShard).RecoveredFlushedIndex, lastIndex)
 		require.Zero(s.t, findReplica(status, testedShard).ReplayedEntryCount)
-		if err := options.checkLogBudgets(status); err != nil {
-			s.t.Logf("expected failure: %v", err)
-		} else {
-			s.t.Log("the expected failure did not occur")
-		}
+		require.NoError(s.t, options.checkLogBudgets(status))
 		time.Sleep(stallDuration + time.Second)
 		require.NoError(s.t, options.checkLogBudgets(target.waitUntilReady()))
 		s.startNodes()
