@@ -18,7 +18,7 @@ import (
 // faultDuration is the simulated time after which no new round of faults starts.
 const faultDuration = 15 * time.Second
 
-// fixedSeeds are the first twelve, and every seed that has failed and now passes: see journal/simulation-seeds.md.
+// fixedSeeds are the first twelve, and every seed that has ever failed: see journal/simulation-seeds.md.
 var fixedSeeds = []uint64{
 	1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12,
 	36, 72, 228, 272, 615, 638, 5241, 5293, 7193, 8435, 40259,
