@@ -44,3 +44,8 @@ percentile until the handover fell from 2.6 to 2.4 s, and the longest from 3.02 
 | A returned node must vote, not lead | Nodes 1 and 6 share a zone, so the written key's shard did not always include the returned node | The test writes to a shard in which it votes |
 | Repeated stalls may transfer leaderships | Elections were excluded as before, but any number of transfers passed | At most two per shard |
 | The overload scenario counts its first 2 s separately | Goodput and the latency of refusals had no target in those seconds | They have the released targets of 80% and 250 ms. These were not measured |
+
+## A mutation that only some schedules detected
+
+`add_ignores_unadopted_store` went undetected after unrelated commits had changed the schedules. Its test needed the controller's adoption to follow the command's first poll, which nothing ensured.
+The test now cuts the node off from the other nodes for 2 s after `node add`. It detects the mutation with 20 of 20 schedules, and passes 100 without it.

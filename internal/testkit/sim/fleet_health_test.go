@@ -144,6 +144,9 @@ func TestAdd_WaitsForTheNewStoreOfADrainedNode(t *testing.T) {
 			drained.startProcess()
 			time.Sleep(100 * time.Millisecond)
 			require.NoError(s.t, s.addNodes(recoveryTimeout, drained.getClientAddress()))
+			// The operator still reaches the node, so only the adoption is delayed.
+			s.isolateNodes(drained)
+			time.AfterFunc(2*time.Second, s.healNetwork)
 			require.NoError(s.t, admin.WaitForAdoption(ctx, []string{drained.getClientAddress()}))
 			descriptor := planner.FindNode(admin.GetTopology(), drained.id)
 			require.Equal(s.t, nodev1.NodeDescriptor_STATE_ACTIVE, descriptor.State)
