@@ -121,7 +121,11 @@ func (r *inspectReport) mergeShards() {
 	if r.Log != nil {
 		for id, log := range r.Log.Shards {
 			shard := shards[id]
-			shard.ID, shard.ReplicaID = id, max(shard.ReplicaID, log.ReplicaID)
+			// The next start resets the log of a replica that the tables have replaced.
+			if log.ReplicaID < shard.ReplicaID {
+				continue
+			}
+			shard.ID, shard.ReplicaID = id, log.ReplicaID
 			shard.TruncatedIndex, shard.LastIndex = log.TruncatedIndex, log.LastIndex
 			shards[id] = shard
 		}

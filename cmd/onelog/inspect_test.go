@@ -29,3 +29,13 @@ func TestInspect_ReportsTablesOlderThanLog(t *testing.T) {
 	require.Equal(t, []inspectedShard{{ID: 1, ReplicaID: 2, TruncatedIndex: 50, FlushedIndex: 40, LastIndex: 70}}, report.Shards)
 	require.Equal(t, []string{"shard 1: flushed index 40 is below the log's truncated index 50"}, report.Problems)
 }
+
+func TestInspect_IgnoresTheLogOfAReplacedReplica(t *testing.T) {
+	report := &inspectReport{
+		Log:    &logstore.Report{Shards: map[uint32]logstore.ShardLog{1: {ReplicaID: 2, TruncatedIndex: 50, LastIndex: 70}}},
+		Tables: &engine.Report{Shards: []engine.ShardReport{{Shard: 1, ReplicaID: 3, FlushedIndex: 1}}},
+	}
+	report.mergeShards()
+	require.Equal(t, []inspectedShard{{ID: 1, ReplicaID: 3, FlushedIndex: 1}}, report.Shards)
+	require.Empty(t, report.Problems)
+}
