@@ -49,3 +49,8 @@ percentile until the handover fell from 2.6 to 2.4 s, and the longest from 3.02 
 
 `add_ignores_unadopted_store` went undetected after unrelated commits had changed the schedules. Its test needed the controller's adoption to follow the command's first poll, which nothing ensured.
 The test now cuts the node off from the other nodes for 2 s after `node add`. It detects the mutation with 20 of 20 schedules, and passes 100 without it.
+
+## One sample of the free space
+
+`TestFullDisks_KeepTheReserveFromNewReplicas` failed with 1 of 80 schedules. It sampled the free space once, and hit a refused snapshot, which takes the reserve for a moment every 10 s.
+A trace of that schedule had 685,808 free bytes for 730 ms, and then at least 904,137 for 24 s, against a limit of 712,704. The test now samples a whole period, and requires the same space in four fifths of it.
