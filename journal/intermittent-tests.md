@@ -52,5 +52,7 @@ The test now cuts the node off from the other nodes for 2 s after `node add`. It
 
 ## One sample of the free space
 
-`TestFullDisks_KeepTheReserveFromNewReplicas` failed with 1 of 80 schedules. It sampled the free space once, and hit a refused snapshot, which takes the reserve for a moment every 10 s.
-A trace of that schedule had 685,808 free bytes for 730 ms, and then at least 904,137 for 24 s, against a limit of 712,704. The test now samples a whole period, and requires the same space in four fifths of it.
+`TestFullDisks_KeepTheReserveFromNewReplicas` failed with 1 of 80 schedules. It sampled the free space once, while the node still held the obsolete tables of its rewrites, which the reserve is for.
+I had guessed that a refused snapshot took the space, which an independent check by a model disproved.
+A trace of that schedule had 685,808 free bytes for 730 ms, and then at least 904,137 for 24 s, against a limit of 712,704. The test now samples for 10 s, and requires the same space in four fifths of it.
+Both versions detect `new_replicas_take_the_reserve` with the same 16 of 20 schedules.

@@ -45,7 +45,7 @@ func TestFullDisks_KeepTheReserveFromNewReplicas(t *testing.T) {
 		count := s.writeFillers(2*smallDiskSize, 0)
 		s.nodes[3].stopProcess()
 		time.Sleep(30 * time.Second)
-		// A refused replica takes the reserve for a moment every 10 s, so the samples cover that period.
+		// Rewrites and refused replicas take the reserve for a moment, so the samples cover a retry period of 10 s.
 		const sampleCount = 100
 		lowCounts := map[string]int{}
 		for range sampleCount {
