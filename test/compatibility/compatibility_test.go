@@ -144,10 +144,15 @@ func getFixturePath(version uint32) string {
 }
 
 // runOnFixtures runs test on each fixture from minVersion. Only the current version may lack one.
+// A later release of the same version has the suffix "-COMMIT".
 func runOnFixtures(t *testing.T, minVersion uint32, test func(t *testing.T, fixture string)) {
 	for version := minVersion; version <= format.CurrentVersion; version++ {
-		fixture := getFixturePath(version)
-		if _, err := os.Stat(fixture); version < format.CurrentVersion || err == nil {
+		fixtures, err := filepath.Glob(getFixturePath(version) + "-*")
+		require.NoError(t, err)
+		if _, err := os.Stat(getFixturePath(version)); version < format.CurrentVersion || err == nil {
+			fixtures = append(fixtures, getFixturePath(version))
+		}
+		for _, fixture := range fixtures {
 			t.Run(filepath.Base(fixture), func(t *testing.T) { test(t, fixture) })
 		}
 	}
