@@ -86,7 +86,6 @@ func TestDo_RarelyDialsWhileTheProcessHasNoDescriptor(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		var isAtLimit atomic.Bool
 		var dialCount atomic.Int64
-		f.Topology.Load().FormatVersion = 2
 		limited, err := client.New(t.Context(), client.Config{
 			Endpoints: []string{servertest.GetAddress(1)},
 			DialContext: func(ctx context.Context, address string) (net.Conn, error) {

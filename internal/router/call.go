@@ -43,10 +43,7 @@ const (
 	maxRetryCredit     = 1000 * retryCost
 )
 
-var (
-	errSessionExpired   = errors.New("session lifetime exceeded")
-	errRetentionExpired = errors.New("half of the idempotency key's retention has passed")
-)
+var errSessionExpired = errors.New("session lifetime exceeded")
 
 // call is one request. All but the atomic fields is constant or guarded by shard.mutex.
 type call struct {
@@ -83,8 +80,6 @@ type call struct {
 	wallOriginMs int64
 	// priorAgeMs is the Request.call_age_ms at startedAt.
 	priorAgeMs uint32
-	// repeatableUntil is 0 unless the leader may be of a release that ignores the retry deadline.
-	repeatableUntil time.Duration
 	// deadline is that of ctx, or 0.
 	deadline           time.Duration
 	startedAt, retryAt time.Duration
@@ -157,10 +152,6 @@ func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot ui
 			history = History{StartTime: time.Now()}
 		}
 		c.retryOrigin, c.wallOriginMs, c.isUnknown = history.StartTime.Sub(r.startTime), history.StartTime.UnixMilli(), history.IsUnknown
-		if !r.table.Load().checksRetryDeadlines {
-			// The other half of the retention covers the delay of the last attempt.
-			c.repeatableUntil = max(c.retryOrigin+time.Duration(request.GetRetentionMs(message.Idempotency))*time.Millisecond/2, 1)
-		}
 	}
 	c.encoded, c.requestSize = make([]byte, size, capacity), size
 	// Marshaling into a buffer of the right size cannot fail.
@@ -224,15 +215,7 @@ func (c *call) getEndReason(now time.Duration) error {
 	if c.expiresAt != 0 && now >= c.expiresAt {
 		return errSessionExpired
 	}
-	if c.link == nil && c.mayApplyAgain(now) {
-		return errRetentionExpired
-	}
 	return nil
-}
-
-// mayApplyAgain reports whether another attempt could arrive after the result of an earlier one has expired, and be executed.
-func (c *call) mayApplyAgain(now time.Duration) bool {
-	return c.isUnknown && c.repeatableUntil != 0 && now >= c.repeatableUntil
 }
 
 // getBackoff returns a delay that doubles with each failure, with jitter.

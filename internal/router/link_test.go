@@ -24,7 +24,7 @@ func (silentNetwork) Dial(ctx context.Context, _ string) (net.Conn, error) {
 
 func TestProbe_OpensNoFurtherConnectionWhileSeveralArePending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		routing := &onelogv1.Routing{ServesFramedProtocol: true, Shards: []*onelogv1.Routing_Shard{{NodeIds: []uint32{1, 2, 3, 4, 5}}}}
+		routing := &onelogv1.Routing{Shards: []*onelogv1.Routing_Shard{{NodeIds: []uint32{1, 2, 3, 4, 5}}}}
 		for id := range uint32(45) {
 			routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: id + 1})
 		}

@@ -24,7 +24,7 @@ func (s *shard) appendExpiry(c *call) {
 	isConfirmed, clusterStartMs := s.router.hasConfirmedTime.Load(), s.router.clusterStartMs.Load()
 	if clusterStartMs == s.refusedStartMs {
 		clusterStartMs = s.renewedStartMs
-	} else if !isConfirmed && c.retryDurationMs != 0 && s.router.table.Load().checksRetryDeadlines {
+	} else if !isConfirmed && c.retryDurationMs != 0 {
 		// A wall clock that is ahead would let the call outlast the result of its repeat. The shard refuses this, and tells its time.
 		clusterStartMs = 0
 	}

@@ -42,19 +42,14 @@ func TestSession_IsRenewedOnlyIfNoAttemptMayHaveTakenEffect(t *testing.T) {
 	})
 }
 
-func TestIdempotentWrite_IsNotRetriedNearItsRetentionUnlessLeadersCheckTheDeadline(t *testing.T) {
-	for formatVersion, expectedDuration := range map[uint32]time.Duration{2: 2 * time.Second, 3: 10 * time.Second} {
-		runTest(t, func(t *testing.T, f fixture) {
-			topology := f.Topology.Load().CloneVT()
-			topology.FormatVersion = formatVersion
-			f.Topology.Store(topology)
-			f.handleWrites(func(a servertest.Attempt) { a.Fail(request.Unknown, unavailable, 1) })
-			store, message, startTime := f.NewClient(client.Config{}), newIncrement(1), time.Now()
-			message.Idempotency = &onelogv1.Idempotency{Key: []byte("key"), RetentionMs: 4000}
-			requireFailure(t, request.Unknown, timeout, store.Do(f.newContext(10*time.Second), message))
-			require.InDelta(t, expectedDuration, time.Since(startTime), float64(200*time.Millisecond))
-		})
-	}
+func TestIdempotentWrite_IsRetriedBeyondItsRetention(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(a servertest.Attempt) { a.Fail(request.Unknown, unavailable, 1) })
+		store, message, startTime := f.NewClient(client.Config{}), newIncrement(1), time.Now()
+		message.Idempotency = &onelogv1.Idempotency{Key: []byte("key"), RetentionMs: 4000}
+		requireFailure(t, request.Unknown, timeout, store.Do(f.newContext(10*time.Second), message))
+		require.InDelta(t, 10*time.Second, time.Since(startTime), float64(200*time.Millisecond))
+	})
 }
 
 // Node 1 holds the first attempt until the client has moved the call to node 2, which refuses its expiry.

@@ -151,7 +151,7 @@ func (s *shard) dispatchCall(c *call, now time.Duration) {
 
 // startAttempt returns a nil link, or the one on which the caller must enqueue the attempt.
 func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
-	if now < c.retryAt || c.isHeld || c.mayApplyAgain(now) {
+	if now < c.retryAt || c.isHeld {
 		return nil, attempt{}
 	}
 	next := attempt{call: c, number: c.state.Load() / 2, encoded: c.encoded, allowsForwarding: s.router.config.AllowsForwarding}

@@ -60,12 +60,8 @@ func (l *link) runStream() error {
 			connectTimer.Reset(connectTimeout)
 		}
 	}
-	openStream := dialer.OpenGRPCStream
-	if l.router.table.Load().usesFramedProtocol {
-		openStream = dialer.OpenFramedStream
-	}
 	l.router.connectionCount.Add(1)
-	stream, err := openStream(ctx, l.address, l.router.clusterID)
+	stream, err := dialer.OpenFramedStream(ctx, l.address, l.router.clusterID)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

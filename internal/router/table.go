@@ -6,10 +6,9 @@ import (
 
 // table is an immutable, compact copy of a Routing. A process may hold thousands.
 type table struct {
-	version                                  uint64
-	usesFramedProtocol, checksRetryDeadlines bool
-	links                                    map[uint32]*link
-	nodeIDs                                  []uint32
+	version uint64
+	links   map[uint32]*link
+	nodeIDs []uint32
 	// Shard i has the replicas replicaNodeIDs[offsets[i-1]:offsets[i]].
 	offsets, replicaNodeIDs []uint32
 }
@@ -51,7 +50,7 @@ func (r *Router) SetRouting(routing *onelogv1.Routing) {
 	if len(routing.Shards) != len(r.shards) || previous.links != nil && routing.Version <= previous.version {
 		return
 	}
-	next := &table{version: routing.Version, usesFramedProtocol: routing.ServesFramedProtocol, checksRetryDeadlines: routing.ChecksRetryDeadlines, links: make(map[uint32]*link, len(routing.Nodes)), offsets: make([]uint32, 1, len(r.shards)+1)}
+	next := &table{version: routing.Version, links: make(map[uint32]*link, len(routing.Nodes)), offsets: make([]uint32, 1, len(r.shards)+1)}
 	for _, node := range routing.Nodes {
 		l := previous.links[node.Id]
 		if l == nil || l.address != node.ClientAddress {

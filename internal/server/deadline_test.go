@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -84,26 +83,20 @@ func TestLargeWrites_WaitForMemoryUntilTheirDeadline(t *testing.T) {
 // Nodes 1 and 2 each lead one shard, and their memory is full of requests for the other's.
 func TestForwarding_DoesNotDeadlockBetweenNodesWhoseMemoryIsFull(t *testing.T) {
 	value := make([]byte, request.MaxValueSize)
-	// Nodes forward over gRPC at format version 1.
-	for _, version := range []uint32{1, format.CurrentVersion} {
-		runTest(t, func(t *testing.T, c *servertest.Cluster) {
-			topology := c.Topology.Load().CloneVT()
-			topology.FormatVersion, topology.Version = version, topology.Version+1
-			c.Topology.Store(topology)
-			c.SetHandler(func(a servertest.Attempt) { servertest.NewLeaderHandler(a.Shard)(a) })
-			c.Fabric.SetLatency(time.Millisecond, time.Millisecond)
-			ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
-			defer cancel()
-			var group errgroup.Group
-			for index := range uint32(80) {
-				stub, key := c.NewStub(1+index%2), servertest.FindKey(2-index%2)
-				group.Go(func() error {
-					_, err := stub.Put(ctx, &onelogv1.PutRequest{Key: key, Value: value})
-					return err
-				})
-			}
-			require.NoError(t, group.Wait())
-			requireNoCharges(t, c)
-		})
-	}
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		c.SetHandler(func(a servertest.Attempt) { servertest.NewLeaderHandler(a.Shard)(a) })
+		c.Fabric.SetLatency(time.Millisecond, time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), callerTimeout)
+		defer cancel()
+		var group errgroup.Group
+		for index := range uint32(80) {
+			stub, key := c.NewStub(1+index%2), servertest.FindKey(2-index%2)
+			group.Go(func() error {
+				_, err := stub.Put(ctx, &onelogv1.PutRequest{Key: key, Value: value})
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+		requireNoCharges(t, c)
+	})
 }

@@ -38,7 +38,7 @@ func FuzzDecodeHTTPRequest(f *testing.F) {
 		var message *onelogv1.Request
 		query, timeout, failure := route.parseQuery(parsed.RawQuery)
 		if failure == nil {
-			message, failure = route.decodeRequest(&http.Request{Method: method, URL: parsed, Header: header}, query, body, currentFormat)
+			message, failure = route.decodeRequest(&http.Request{Method: method, URL: parsed, Header: header}, query, body)
 		}
 		if failure == nil {
 			_, failure = request.Validate(message)

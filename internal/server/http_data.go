@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -128,17 +127,11 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) executeHTTP(ctx context.Context, r *http.Request, route *route, query url.Values, body []byte) (*onelogv1.Request, *onelogv1.Response) {
-	// The request executes in the view that it was decoded for. Without a view it is refused, and
-	// the current format keeps that refusal from being a final one of format version 1.
-	view, versions := s.loadView(), currentFormat
-	if view != nil {
-		versions = formatVersions{active: format.GetVersion(view.topology), reserved: format.GetReservedVersion(view.topology)}
-	}
-	message, failure := route.decodeRequest(r, query, body, versions)
+	message, failure := route.decodeRequest(r, query, body)
 	if failure != nil {
 		return nil, request.NewRefusal(0, failure)
 	}
-	return message, s.executeRequest(ctx, view, security.GetPrincipal(r.TLS), message)
+	return message, s.executeRequest(ctx, s.loadView(), security.GetPrincipal(r.TLS), message)
 }
 
 // refuseBody replies at once, and then discards the body for a while. Many clients

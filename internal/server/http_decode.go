@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -23,13 +22,7 @@ type httpInput struct {
 	query         url.Values
 	header        http.Header
 	preconditions preconditions
-	versions      formatVersions
 }
-
-// formatVersions are those of the node's topology. Other nodes may already use the reserved one.
-type formatVersions struct{ active, reserved uint32 }
-
-var currentFormat = formatVersions{active: format.CurrentVersion, reserved: format.CurrentVersion}
 
 // parseQuery refuses what it would otherwise ignore, because a misspelled ttl changes
 // the meaning of a write. The timeout is 0 unless the query names one.
@@ -54,9 +47,9 @@ func (r *route) parseQuery(rawQuery string) (url.Values, time.Duration, *onelogv
 }
 
 // decodeRequest refuses a condition that it would otherwise drop.
-func (r *route) decodeRequest(httpRequest *http.Request, query url.Values, body []byte, versions formatVersions) (*onelogv1.Request, *onelogv1.Error) {
+func (r *route) decodeRequest(httpRequest *http.Request, query url.Values, body []byte) (*onelogv1.Request, *onelogv1.Error) {
 	// The escaped path starts with r.path, so the decoded path does too.
-	input := httpInput{key: []byte(httpRequest.URL.Path[len(r.path):]), body: body, query: query, header: httpRequest.Header, versions: versions}
+	input := httpInput{key: []byte(httpRequest.URL.Path[len(r.path):]), body: body, query: query, header: httpRequest.Header}
 	failure := r.checkHeaders(input.header)
 	if failure == nil {
 		input.preconditions, failure = parsePreconditions(input.header)

@@ -23,7 +23,7 @@ var (
 func (i httpInput) parseIdentity() (identity *onelogv1.Idempotency, failure *onelogv1.Error) {
 	retention := i.header["Idempotency-Retention"]
 	if i.header[idempotencyKeyHeader] != nil || retention != nil {
-		identity = parseIdempotencyKey(i.header.Get(idempotencyKeyHeader), i.versions.active >= 2)
+		identity = parseIdempotencyKey(i.header.Get(idempotencyKeyHeader))
 		// Such a key would be the alternate form of another one, and share its record.
 		if quotedString.Match(identity.Key) && quotedString.Match(identity.AlternateKey) {
 			return nil, request.NewInvalidError("%s %.100q is quoted twice", idempotencyKeyHeader, identity.Key)
@@ -35,10 +35,9 @@ func (i httpInput) parseIdentity() (identity *onelogv1.Idempotency, failure *one
 	return identity, failure
 }
 
-// parseIdempotencyKey makes a key and its quoted form one identity. Nodes of format
-// version 1 store and look up the header's literal text, so both forms are looked
-// up, and the literal one is stored until no such node remains.
-func parseIdempotencyKey(text string, storesUnquoted bool) *onelogv1.Idempotency {
+// parseIdempotencyKey makes a key and its quoted form one identity. Release 1.0.0 has
+// stored the header's literal text, so both forms are looked up.
+func parseIdempotencyKey(text string) *onelogv1.Idempotency {
 	// The parameters of RFC 8941 may follow the string, and are no part of the key.
 	match := quotedString.FindStringSubmatch(text)
 	if match == nil {
@@ -53,7 +52,7 @@ func parseIdempotencyKey(text string, storesUnquoted bool) *onelogv1.Idempotency
 		// Validation refuses the first, and no node has stored the second literally.
 		return &onelogv1.Idempotency{Key: unquoted}
 	}
-	return &onelogv1.Idempotency{Key: []byte(text), AlternateKey: unquoted, StoreUnderAlternateKey: storesUnquoted}
+	return &onelogv1.Idempotency{Key: []byte(text), AlternateKey: unquoted, StoreUnderAlternateKey: true}
 }
 
 // isReplayableWrite reports whether an HTTP library or a proxy may have sent r

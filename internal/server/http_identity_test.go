@@ -61,16 +61,26 @@ func TestUnary_ReportsRefusedAttemptOfRetryPolicyAsUnknown(t *testing.T) {
 	})
 }
 
-// A leader of format version 1 ignores the alternate key, and looks up the literal one.
-func TestHTTP_StoresLiteralIdempotencyKeyUntilFormatVersion2(t *testing.T) {
+// Release 1.0.0 has stored the header's literal text.
+func TestHTTP_LooksUpBothFormsOfAnIdempotencyKey(t *testing.T) {
 	runTest(t, func(t *testing.T, c *servertest.Cluster) {
-		for _, version := range []uint32{1, 2} {
-			topology := c.Topology.Load().CloneVT()
-			topology.FormatVersion = version
-			c.Topology.Store(topology)
-			sendWithIdempotencyKey(t, c, "PUT", "/v1/kv/key", "value", `"pay"`)
-			expected := &onelogv1.Idempotency{Key: []byte(`"pay"`), AlternateKey: []byte("pay"), StoreUnderAlternateKey: version == 2}
-			require.True(t, expected.EqualVT(c.TakeWrites()[0].Request.Idempotency))
-		}
+		sendWithIdempotencyKey(t, c, "PUT", "/v1/kv/key", "value", `"pay"`)
+		expected := &onelogv1.Idempotency{Key: []byte(`"pay"`), AlternateKey: []byte("pay"), StoreUnderAlternateKey: true}
+		require.True(t, expected.EqualVT(c.TakeWrites()[0].Request.Idempotency))
+	})
+}
+
+// Another node may have applied the write, so the refusal may not be final.
+func TestHTTP_EndsAConditionalWriteAsUnknownWithoutATopology(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		c.Topology.Store(nil)
+		put, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://node1/v1/kv/key", nil)
+		require.NoError(t, err)
+		put.Header = http.Header{"Idempotency-Key": {"hold"}, "If-None-Match": {`"7"`}}
+		response, err := c.NewHTTPClient().Do(put)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
+		require.Empty(t, c.TakeWrites())
 	})
 }

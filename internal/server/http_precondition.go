@@ -89,10 +89,6 @@ func (i httpInput) addCondition(operation *onelogv1.Operation) *onelogv1.Error {
 		operation.Condition = onelogv1.Condition_CONDITION_ABSENT
 	case !set.isComplement && len(set.versions) <= 1:
 		operation.Condition, operation.ExpectedVersion = onelogv1.Condition_CONDITION_VERSION, append(set.versions, request.UnassignedVersion)[0]
-	case i.versions.reserved < 2:
-		return request.NewInvalidError("until every node is upgraded, If-Match takes * or one entity tag, and If-None-Match takes *")
-	case i.versions.active < 2:
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "lists of entity tags need format version 2, which the cluster is activating")
 	case set.isComplement:
 		operation.Condition, operation.ExpectedVersions = onelogv1.Condition_CONDITION_VERSION_NOT_IN, set.versions
 	default:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -25,8 +24,8 @@ type retryDeadline struct {
 
 // getCallTime returns the cluster time from which calls are dated, or 0 while it is unknown. A wall clock that is ahead
 // would let a call outlast the result of its repeat. A shard refuses a call that is dated 0, and tells its own time.
-func (s *Server) getCallTime(topology *nodev1.Topology) uint64 {
-	if checksRetryDeadlines(topology) && !s.config.Node.HasClusterTime() {
+func (s *Server) getCallTime() uint64 {
+	if !s.config.Node.HasClusterTime() {
 		return 0
 	}
 	return s.config.Node.GetClusterTime()
@@ -35,7 +34,7 @@ func (s *Server) getCallTime(topology *nodev1.Topology) uint64 {
 func (d *retryDeadline) initializeDeadline(message *onelogv1.Request, s *Server, view *clusterView, shard uint32) {
 	if request.NeedsRetryDeadline(message) {
 		d.remainingRenewalCount = request.MaxRenewalCount
-		nowMs := s.getCallTime(view.topology)
+		nowMs := s.getCallTime()
 		d.setDeadline(message, d.getClusterAge(s, nowMs), nowMs, view.timeEpochs[shard].Load())
 	}
 	d.sentAgeMs = message.CallAgeMs
@@ -74,7 +73,7 @@ func (d *retryDeadline) renewDeadline(message *onelogv1.Request, response *onelo
 	shardTime := response.Error.GetShardTime()
 	if shardTime == nil && d.isUndated && response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED {
 		// An attempt without a response has hidden the shard's time.
-		shardTime = &onelogv1.ShardTime{TimeMs: s.getCallTime(view.topology), Epoch: view.timeEpochs[shard].Load()}
+		shardTime = &onelogv1.ShardTime{TimeMs: s.getCallTime(), Epoch: view.timeEpochs[shard].Load()}
 	}
 	if shardTime == nil || d.remainingRenewalCount == 0 {
 		return false
@@ -125,7 +124,7 @@ func (d *retryDeadline) addHistory(ctx context.Context, message *onelogv1.Reques
 }
 
 // coverUndatedRetries keeps the result of a stream's request for as long as its client may retry it. Without a retry
-// deadline, which clients and nodes of format versions 1 and 2 never send, each retry looks like a new call.
+// deadline, which a third-party client may omit, each retry looks like a new call.
 func coverUndatedRetries(message *onelogv1.Request) {
 	if !request.NeedsRetryDeadline(message) {
 		return

@@ -141,21 +141,6 @@ func runWithUnaryAndStream(t *testing.T, test func(t *testing.T, c *servertest.C
 	})
 }
 
-// A leader of format version 2 ignores the retry deadline.
-func TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt(t *testing.T) {
-	runWithUnaryAndStream(t, func(t *testing.T, c *servertest.Cluster, sendWrite func() *onelogv1.Response) {
-		topology := c.Topology.Load().CloneVT()
-		topology.FormatVersion = 2
-		c.Topology.Store(topology)
-		c.SetHandler(func(a servertest.Attempt) {
-			c.SetHandler(servertest.NewLeaderHandler(2))
-			time.AfterFunc(3*time.Second, func() { a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0) })
-		})
-		require.Equal(t, request.Unknown, sendWrite().Outcome)
-		require.Len(t, c.TakeWrites(), 1)
-	})
-}
-
 func TestResultPastItsRetention_IsDefiniteOnlyWithoutAnUnknownAttempt(t *testing.T) {
 	runWithUnaryAndStream(t, func(t *testing.T, c *servertest.Cluster, sendWrite func() *onelogv1.Response) {
 		replayResult := func(a servertest.Attempt) {
@@ -168,5 +153,16 @@ func TestResultPastItsRetention_IsDefiniteOnlyWithoutAnUnknownAttempt(t *testing
 			a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
 		})
 		require.Equal(t, request.Unknown, sendWrite().Outcome)
+	})
+}
+
+func TestForwarding_RetriesThroughAnOverloadAfterAnUnknownLocalAttempt(t *testing.T) {
+	runWithUnaryAndStream(t, func(t *testing.T, c *servertest.Cluster, sendWrite func() *onelogv1.Response) {
+		c.SetHandler(func(a servertest.Attempt) {
+			c.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_OVERLOADED, 0) })
+			time.AfterFunc(3*time.Second, func() { c.SetHandler(servertest.Attempt.Apply) })
+			a.Fail(request.Unknown, onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, 0)
+		})
+		require.Equal(t, request.Applied, sendWrite().Outcome)
 	})
 }

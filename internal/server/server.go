@@ -165,10 +165,6 @@ func (c *caller) admitRequest(view *clusterView, message *onelogv1.Request) (uin
 	if failure == nil && view == nil {
 		failure = newNotJoinedError()
 	}
-	// A leader of an earlier release would execute the put, which no permission may cover.
-	if failure == nil && message.ImportPosition != nil && !tracksImports(view.topology) {
-		failure = request.NewInvalidError("import_position requires format version 3")
-	}
 	if failure != nil {
 		return 0, failure
 	}

@@ -57,7 +57,7 @@ type openFunc func(ctx context.Context, nodeID uint32) rpc.RequestStream
 // runWithEachProtocol runs a test of streams over gRPC and over the framed protocol.
 func runWithEachProtocol(t *testing.T, test func(*testing.T, *servertest.Cluster, openFunc)) {
 	for name, openStream := range map[string]func(rpc.Dialer, context.Context, string, uint64) (rpc.RequestStream, error){
-		"gRPC": rpc.Dialer.OpenGRPCStream, "framed": rpc.Dialer.OpenFramedStream,
+		"gRPC": servertest.OpenGRPCStream, "framed": rpc.Dialer.OpenFramedStream,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runTest(t, func(t *testing.T, c *servertest.Cluster) {
@@ -103,19 +103,6 @@ func TestForwarding_KeepsIdentity(t *testing.T) {
 		writes := c.TakeWrites()
 		require.Equal(t, []uint32{2, 1}, listNodeIDs(writes))
 		require.True(t, session.EqualVT(writes[1].Request.Session))
-	})
-}
-
-func TestImportPosition_IsRefusedBeforeEveryNodeEvaluatesIt(t *testing.T) {
-	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, openStream openFunc) {
-		topology, batch := c.Topology.Load().CloneVT(), newBatch(request.Put, 1)
-		topology.FormatVersion = 2
-		c.Topology.Store(topology)
-		batch.Requests[0].ImportPosition = &onelogv1.ImportPosition{ImportId: 1, EndsImport: true}
-		batch.Requests[0].Session = &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: 1}
-		responses, _ := exchangeBatch(t, openStream(t.Context(), 1), batch, 0)
-		require.Contains(t, responses[0].Error.GetMessage(), "requires format version 3")
-		require.Empty(t, c.TakeWrites())
 	})
 }
 

@@ -71,7 +71,7 @@ func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingReques
 		routing = newRouting(topology)
 	}
 	k.server.bindRouting(ctx, topology, routing)
-	routing.Tentative = !k.server.config.Node.IsReady() || k.server.getCallTime(topology) == 0
+	routing.Tentative = !k.server.config.Node.IsReady() || k.server.getCallTime() == 0
 	routing.ClusterTimeMs = k.server.config.Node.GetClusterTime()
 	return routing, nil
 }

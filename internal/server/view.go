@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/router"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -71,15 +70,11 @@ func (s *Server) loadView() *clusterView {
 	return view
 }
 
-func tracksImports(topology *nodev1.Topology) bool { return format.GetVersion(topology) >= 3 }
-
-func checksRetryDeadlines(topology *nodev1.Topology) bool { return format.GetVersion(topology) >= 3 }
-
 // newRouting converts a topology. It leaves the cluster time unset.
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	routing := &onelogv1.Routing{
-		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version, ServesFramedProtocol: format.GetVersion(topology) >= 2,
-		TracksImports: tracksImports(topology), ChecksRetryDeadlines: checksRetryDeadlines(topology),
+		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version,
+		ServesFramedProtocol: true, TracksImports: true, ChecksRetryDeadlines: true,
 	}
 	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
 	isLost := make(map[uint32]bool)

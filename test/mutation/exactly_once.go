@@ -52,7 +52,7 @@ var exactlyOnceMutations = []mutation{
 	{
 		name:         "router_ignores_local_attempt",
 		replacements: []replacement{{"internal/router/call.go", "if !found {", "if !found || true {"}},
-		tests:        []testName{{"internal/server", "TestForwarding_CountsHalfOfTheRetentionFromTheLocalAttempt"}},
+		tests:        []testName{{"internal/server", "TestForwarding_RetriesThroughAnOverloadAfterAnUnknownLocalAttempt"}},
 	},
 	{
 		name:         "repeat_outlasts_shorter_grace_period",

@@ -42,7 +42,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "wall_clock_dates_call",
-		replacements: []replacement{{"internal/server/retry_deadline.go", "&& !s.config.Node.HasClusterTime()", "&& false"}},
+		replacements: []replacement{{"internal/server/retry_deadline.go", "if !s.config.Node.HasClusterTime()", "if false"}},
 		tests:        []testName{{"internal/server", "TestNodeWithoutClusterTime_DatesNoCallByItsWallClock"}},
 	},
 	{
