@@ -31,8 +31,10 @@ type connection struct {
 	flags    atomic.Uint32
 	// isVerified is set once the peer has compared its sighting of this store, if it has one.
 	isVerified atomic.Bool
-	// These belong to the loop.
-	hasReceivedFrame, hasReceivedPosition bool
+	// hasReceivedFrame is set once the peer has completed the handshake too.
+	hasReceivedFrame atomic.Bool
+	// hasReceivedPosition belongs to the loop.
+	hasReceivedPosition bool
 	// closed receives the reason why the socket has ended.
 	closed chan error
 }
@@ -130,8 +132,8 @@ func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 		if err := c.peer.recordFrame(c, header); err != nil {
 			return consumedSize, err
 		}
-		if !c.hasReceivedFrame {
-			c.hasReceivedFrame = true
+		if !c.hasReceivedFrame.Load() {
+			c.hasReceivedFrame.Store(true)
 			c.isVerified.Store(true)
 			c.peer.attempted.Store(true)
 		}

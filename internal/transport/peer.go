@@ -134,7 +134,10 @@ func (p *Peer) detachConnection(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connection.CompareAndSwap(c, nil) {
-		p.losses.addLoss(p.transport.tickCount.Load())
+		// After a pause, the node accepts the queued connections that its peers have abandoned. They never carry a frame.
+		if c.hasReceivedFrame.Load() {
+			p.losses.addLoss(p.transport.tickCount.Load())
+		}
 		p.transport.config.OnPeerChange(p, false)
 	}
 }

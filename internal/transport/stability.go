@@ -21,7 +21,7 @@ func (s *lossStreak) addLoss(tick int64) {
 }
 
 // HasUnstableConnections reports whether the connections to most of the running peers keep ending after their
-// handshakes, as when this node's large packets are lost. A node with only one such peer cannot tell whose fault that is.
+// first frames, as when this node's large packets are lost. A node with only one such peer cannot tell whose fault that is.
 func (t *Transport) HasUnstableConnections() bool {
 	tick, unstableCount, stableCount := t.tickCount.Load(), 0, 0
 	for _, peer := range t.ListPeers() {
