@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no leader among the scraped nodes"
           description: "Run 'onelog status'. If it is healthy, Prometheus does not scrape every node."
+      - alert: OneLogWaitingForTrustDisks
+        expr: onelog_waiting_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} do not vote, because nothing shows that its disk is current"
+          description: "Start the nodes that 'onelog status' names as down. If they are lost and no disk was rolled back, run 'onelog trust-disks'."
       - alert: OneLogClusterDown
         expr: max by (job) (up{job="onelog"}) == 0
         for: 1m

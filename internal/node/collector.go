@@ -76,6 +76,7 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 	s.sendGauge("log_replay_bytes", "Log bytes that a restart would read.", status.ReplayBytes)
 	s.sendGauge("log_replay_budget_bytes", "Configured bound of the replay bytes.", uint64(config.LogReplayBudget))
 	s.sendGauge("table_size_bytes", "Size of the engine's tables.", status.TableBytes)
+	s.sendGauge("disk_size_bytes", "Size of the data directory's file system.", status.DiskBytes)
 	s.sendGauge("disk_free_bytes", "Free space of the data directory's file system.", status.FreeBytes)
 	s.sendGauge("disk_reserve_bytes", "Free space below which the disk counts as full.", status.ReserveBytes)
 	s.sendGauge("memtable_size_bytes", "Memory of all memtables.", status.MemtableBytes)
@@ -85,10 +86,11 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 }
 
 func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
-	var leaderCount, leaderlessCount, throttledCount, catchingUpCount, damagedCount, replayedCount, maxLag, maxTimeAheadMs uint64
+	var leaderCount, leaderlessCount, waitingCount, throttledCount, catchingUpCount, damagedCount, replayedCount, maxLag, maxTimeAheadMs uint64
 	for _, replica := range status.Replicas {
 		leaderCount += countIf(replica.IsLeader)
 		leaderlessCount += countIf(replica.LeaderNodeId == 0)
+		waitingCount += countIf(replica.LeaderNodeId == 0 && replica.WaitReason != "")
 		throttledCount += countIf(replica.Throttled)
 		catchingUpCount += countIf(!replica.CaughtUp)
 		damagedCount += countIf(replica.Damage != "")
@@ -105,6 +107,7 @@ func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 	s.sendGauge("replicas", "Replicas on this node.", uint64(len(status.Replicas)))
 	s.sendGauge("leaders", "Shards that this node leads.", leaderCount)
 	s.sendGauge("leaderless_shards", "Shards whose replica on this node knows no leader.", leaderlessCount)
+	s.sendGauge("waiting_replicas", "Replicas without a leader that wait for more voters or for trust-disks, because their disk may be old.", waitingCount)
 	s.sendGauge("throttled_shards", "Shards whose replica on this node refuses entries until it has flushed.", throttledCount)
 	s.sendGauge("catching_up_replicas", "Replicas that have not caught up since they started.", catchingUpCount)
 	s.sendGauge("damaged_replicas", "Replicas that have failed a checksum, and are not repaired yet.", damagedCount)
@@ -117,7 +120,7 @@ func (s metricSink) sendCounters(counters map[string]uint64) {
 	for name, value := range counters {
 		if cause, found := writeCauses[name]; found {
 			s.sendMetric(prometheus.CounterValue, "device_written_bytes_total", "Bytes written to the disk, by cause.", value, prometheus.Labels{"cause": cause})
-		} else if !isLatencyCounter(name) && name != overloadCounter {
+		} else if !isLatencyCounter(name) && name != OverloadCounter && name != UnavailableCounter {
 			s.sendMetric(prometheus.CounterValue, name+"_total", "Total "+strings.ReplaceAll(name, "_", " ")+".", value, nil)
 		}
 	}

@@ -47,7 +47,6 @@ func (m *metrics) collectCounters() map[string]uint64 {
 	counters := map[string]uint64{
 		"elections":               m.electionCount.Load(),
 		"leadership_transfers":    m.transferCount.Load(),
-		overloadCounter:           m.refusals.sumOverloads(),
 		"membership_changes":      m.membershipChangeCount.Load(),
 		"replicas_erased":         m.erasedCount.Load(),
 		"replicas_repaired":       m.repairedCount.Load(),
@@ -56,6 +55,7 @@ func (m *metrics) collectCounters() map[string]uint64 {
 		"snapshot_sent_bytes":     m.snapshotSentBytes.Load(),
 		"snapshot_received_bytes": m.snapshotReceivedBytes.Load(),
 	}
+	m.refusals.addToCounters(counters)
 	addLatencyCounters(counters, WriteLatencyPrefix, m.writeLatency.total)
 	addLatencyCounters(counters, ReadLatencyPrefix, m.readLatency.total)
 	addLatencyCounters(counters, SyncLatencyPrefix, m.syncDuration)

@@ -9,8 +9,11 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// overloadCounter is the NodeStatus counter of all refusals for overload.
-const overloadCounter = "refused_requests"
+// The NodeStatus counters of the refusals for overload, and of those as unavailable.
+const (
+	OverloadCounter    = "refused_requests"
+	UnavailableCounter = "unavailable_requests"
+)
 
 // refusalCounts counts by reason the refusals that this node has made. Index 0 takes all other errors.
 type refusalCounts [request.ReasonCount]atomic.Uint64
@@ -27,20 +30,21 @@ func isOverloadReason(reason onelogv1.RefusalReason) bool {
 	return request.GetReasonCode(reason) == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED
 }
 
-func (c *refusalCounts) sumOverloads() (sum uint64) {
-	for reason := range request.ReasonCount {
+func (c *refusalCounts) addToCounters(counters map[string]uint64) {
+	for reason := onelogv1.RefusalReason(1); reason < request.ReasonCount; reason++ {
+		name := UnavailableCounter
 		if isOverloadReason(reason) {
-			sum += c[reason].Load()
+			name = OverloadCounter
 		}
+		counters[name] += c[reason].Load()
 	}
-	return sum
 }
 
 func (s metricSink) sendRefusals(counts *refusalCounts) {
 	for reason := onelogv1.RefusalReason(1); reason < request.ReasonCount; reason++ {
-		name, help := "unavailable_requests_total", "Requests that ended as unavailable, by reason."
+		name, help := UnavailableCounter+"_total", "Requests that ended as unavailable, by reason."
 		if isOverloadReason(reason) {
-			name, help = overloadCounter+"_total", "Requests refused for overload, by reason."
+			name, help = OverloadCounter+"_total", "Requests refused for overload, by reason."
 		}
 		s.sendMetric(prometheus.CounterValue, name, help, counts[reason].Load(), prometheus.Labels{"reason": request.FormatReason(reason)})
 	}

@@ -32,6 +32,8 @@ type spaceReport struct {
 	flags transport.Flags
 	// The node is low on space while freeBytes is below reserveBytes.
 	freeBytes, reserveBytes int64
+	// diskBytes is the size of the file system.
+	diskBytes uint64
 }
 
 func (r *spaceReport) isLow() bool { return r.flags&transport.FlagLowOnSpace != 0 }
@@ -151,6 +153,7 @@ func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
 	s.log.SetFreeSpaceMargin(logMargin, sample.freeBytes < logTarget+logMargin)
 	s.log.LimitAppends(sample.getAppendLimit())
 	next := sample.buildReport(previous.flags)
+	next.diskBytes = usage.TotalBytes
 	s.engine.SetShortOfSpace(next.isLow() || s.log.LacksSpace())
 	s.engine.SetOutOfSpace(next.flags&transport.FlagOutOfSpace != 0)
 	return next, nil

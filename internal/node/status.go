@@ -69,7 +69,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 		status.SlowReason = *reason
 	}
 	space := s.space.report.Load()
-	status.FreeBytes, status.ReserveBytes = uint64(space.freeBytes), uint64(space.reserveBytes)
+	status.FreeBytes, status.ReserveBytes, status.DiskBytes = uint64(space.freeBytes), uint64(space.reserveBytes), space.diskBytes
 	if err := s.node.checkAddress(); err != nil {
 		status.Problem = err.Error()
 	} else if space.isLow() {

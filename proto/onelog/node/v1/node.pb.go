@@ -2302,6 +2302,8 @@ type NodeStatus struct {
 	// The disk counts as full while free_bytes is below reserve_bytes.
 	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// The size of the file system, or 0 for a release that reports none.
+	DiskBytes uint64 `protobuf:"varint,52,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Absent without an open store.
 	LogPosition   *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2516,6 +2518,13 @@ func (x *NodeStatus) GetFreeBytes() uint64 {
 func (x *NodeStatus) GetReserveBytes() uint64 {
 	if x != nil {
 		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
 	}
 	return 0
 }
@@ -4274,7 +4283,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"lacksSpace\x12,\n" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xa0\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xbf\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
@@ -4309,7 +4318,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14protects_lost_stores\x18? \x01(\bR\x12protectsLostStores\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
-	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12>\n" +
+	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x184 \x01(\x04R\tdiskBytes\x12>\n" +
 	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
