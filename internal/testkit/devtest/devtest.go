@@ -29,6 +29,10 @@ const (
 	maxParallelTestCount = 4
 )
 
+// binaryDirectoryVariable names the environment variable with a directory of prebuilt binaries, so that
+// many test processes share one build. The server refuses unknown variables with the prefix ONELOG_.
+const binaryDirectoryVariable = "DEVTEST_BINARY_DIRECTORY"
+
 // smallNodeArguments let many clusters share a small machine.
 var smallNodeArguments = []string{
 	"--cpus", "2", "--workers", "2", "--memory-budget", "300MiB",
@@ -63,12 +67,19 @@ func BuildBinary(t testing.TB) string {
 	return BuildPackage(t, "github.com/dorellpay/onelog/cmd/onelog")
 }
 
-// BuildPackage returns the path of a main package's binary. It builds each
+// BuildPackage returns the path of a main package's binary. Unless that is prebuilt, it builds each
 // package once under RunMain, and otherwise once per call. With -short it skips the test.
 func BuildPackage(t testing.TB, packagePath string) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("-short runs only code in the test's process")
+	}
+	if directory := os.Getenv(binaryDirectoryVariable); directory != "" {
+		binary := filepath.Join(directory, path.Base(packagePath))
+		_, err := os.Stat(binary)
+		if err == nil {
+			return binary
+		}
 	}
 	builds.Lock()
 	defer builds.Unlock()
