@@ -5,12 +5,13 @@ With --details it adds the bytes per write by cause, the event counts and the p9
 """
 import json
 import sys
+from typing import Any
 
 EVENT_COUNTERS = ("flushes", "log_truncated_segments", "elections", "leadership_transfers", "snapshots_sent")
 TIMELINE_INTERVAL_COUNT = 15
 
 
-def format_summary(report):
+def format_summary(report: dict[str, Any]) -> str:
     server = report.get("server", {})
     latency = report["write_latency_ms" if report["write_count"] else "read_latency_ms"]
     return (
@@ -22,7 +23,7 @@ def format_summary(report):
     )
 
 
-def format_details(report):
+def format_details(report: dict[str, Any]) -> str:
     counters = report.get("server", {}).get("counters", {})
     write_count = max(report["write_count"], 1)
     causes = [f"{name[:-6]}={value / write_count:.0f}" for name, value in counters.items() if name.endswith("_bytes") and value]

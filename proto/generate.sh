@@ -2,7 +2,8 @@
 # Regenerates the Go code in this directory with pinned generators.
 set -euo pipefail
 cd "$(dirname "$0")"
-export GOBIN="$(go env GOCACHE)/onelog-generators"
+GOBIN="$(go env GOCACHE)/onelog-generators"
+export GOBIN
 go install github.com/bufbuild/buf/cmd/buf@v1.75.0
 go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 go install google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2

@@ -3,6 +3,7 @@
 import csv
 import math
 import sys
+from collections.abc import Iterator
 
 COLORS = {"OneLog": "#0072b2", "Dragonboat": "#d55e00", "etcd": "#009e73"}
 PANEL_TITLES = {"45": "45 nodes, 1,500 shards", "5": "5 nodes, 167 shards (etcd: one group)"}
@@ -10,15 +11,15 @@ PANEL_WIDTH, PLOT_WIDTH, PLOT_HEIGHT, LEFT_MARGIN, TOP_MARGIN = 450, 350, 270, 6
 TARGET_P99_MS = 10
 
 
-def get_x(writes_per_second):
+def get_x(writes_per_second: float) -> float:
     return round(PLOT_WIDTH * math.log10(writes_per_second / 1000) / 3, 1)
 
 
-def get_y(p99_ms):
+def get_y(p99_ms: float) -> float:
     return round(PLOT_HEIGHT * (1 - math.log10(p99_ms) / 3), 1)
 
 
-def draw_axes(title):
+def draw_axes(title: str) -> Iterator[str]:
     yield f'<text x="{PLOT_WIDTH / 2}" y="-15" font-weight="bold">{title}</text>'
     yield f'<text x="{PLOT_WIDTH / 2}" y="{PLOT_HEIGHT + 40}">Writes/s</text>'
     yield f'<text transform="translate(-45 {PLOT_HEIGHT / 2}) rotate(-90)">Write p99, ms</text>'
@@ -31,7 +32,7 @@ def draw_axes(title):
         yield f'<text x="{get_x(rate)}" y="{PLOT_HEIGHT + 18}">{rate:,}</text>'
 
 
-def draw_series(rows):
+def draw_series(rows: list[dict[str, str]]) -> Iterator[str]:
     for index, (system, color) in enumerate(COLORS.items()):
         points = sorted((get_x(float(row["writes_per_second"])), get_y(float(row["p99_ms"]))) for row in rows if row["system"] == system)
         if not points:
@@ -42,7 +43,7 @@ def draw_series(rows):
         yield f'<text x="10" y="{20 + 18 * index}" text-anchor="start" font-weight="bold" fill="{color}">{system}</text>'
 
 
-def draw_plot(rows):
+def draw_plot(rows: list[dict[str, str]]) -> Iterator[str]:
     size = f'width="{PANEL_WIDTH * len(PANEL_TITLES)}" height="{PLOT_HEIGHT + TOP_MARGIN + 55}"'
     yield f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="13" text-anchor="middle">'
     yield f'<rect {size} fill="white"/>'

@@ -9,7 +9,7 @@ import sys
 import time
 
 from cluster import build_release
-from known_fleet import IS_CONTROL, Fleet, log_step, require_setup, run_main, wait_for_setup
+from known_fleet import IS_CONTROL, Fleet, log_step, run_main, wait_for_setup
 
 EARLIER_BINARY = build_release("651ab25")
 

@@ -55,6 +55,7 @@ rm "$output_directory/sim.test" "$output_directory/counters"
 failure_count=$(wc -l <"$output_directory/failures")
 echo "$(($2 - $1 + 1)) seeds, $((failure_count)) failed, $SECONDS s; output in $output_directory"
 if ((failure_count > 0)); then
+	# shellcheck disable=SC2016 # The single quotes are part of the output.
 	echo "reproduce with: ${REPLAY_SEED:+REPLAY_SEED=$REPLAY_SEED }${GOFLAGS:+GOFLAGS='$GOFLAGS' }${OVERLAY:+OVERLAY=$OVERLAY }TEST='$TEST' $0 SEED SEED"
 	echo "SEED.log has the go test command, with the overlay and REPLAY_SEED"
 	exit 1
