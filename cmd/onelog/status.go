@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -13,7 +12,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/format"
 )
@@ -61,47 +59,17 @@ func newTable(output io.Writer) *tabwriter.Writer {
 }
 
 func printStatus(output io.Writer, status *cluster.Status) error {
-	health := "healthy"
-	switch {
-	case len(status.DivergedReplicas) > 0:
-		health = "replicas have diverged"
-	case !status.AllShardsHaveLeader:
-		health = "partly unavailable"
-	case len(status.DiskFullShards) > 0:
-		health = "disks are full, and writes that add data are refused"
-	case len(status.DamagedReplicas) > 0:
-		health = "some replicas are damaged"
-	case len(status.TimeAheadShards) > 0:
-		health = "shard time is ahead of the clocks"
-	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.LacksClusterTime }):
-		health = "some nodes do not know cluster time"
-	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.IsDiskFull }):
-		health = "available, with full disks"
-	case slices.ContainsFunc(status.Nodes, cluster.NodeStatus.CannotServe):
-		health = "available, but some nodes have problems"
-	case !status.Healthy:
-		health = "available, not at its placement"
-	case slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.SlowReason != "" }):
-		health = "healthy, with slow nodes"
+	verdict := string(status.Health.Severity)
+	if status.Healthy {
+		verdict = "healthy"
 	}
-	fmt.Fprintf(output, "Cluster %q: %d nodes, %d shards, %d replicas each: %s\nCluster ID: %d\n\n",
-		status.ClusterName, len(status.Nodes), status.ShardCount, status.ReplicaCount, health, status.ClusterID)
+	fmt.Fprintf(output, "Cluster %q: %d nodes, %d shards, %d replicas each: %s\nCluster ID: %d\n\n%s\n\n",
+		status.ClusterName, len(status.Nodes), status.ShardCount, status.ReplicaCount, verdict, status.ClusterID, escapeText(status.Health.Headline))
+	for _, problem := range status.Health.Problems {
+		printProblem(output, problem)
+	}
 	if err := printNodes(output, status.Nodes); err != nil {
 		return err
-	}
-	printShardProblems(output, status.DivergedReplicas)
-	printShardProblems(output, status.DamagedReplicas)
-	if printShardProblems(output, status.WaitingReplicas); len(status.WaitingReplicas) > 0 {
-		fmt.Fprintln(output, `Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`)
-	}
-	if printShardProblems(output, status.WaitingLearners); len(status.WaitingLearners) > 0 {
-		fmt.Fprintln(output, "These new replicas cannot become voters. Start the nodes that have not answered, or restore the links to them.")
-	}
-	if printShardProblems(output, status.DisconnectedVoters); len(status.DisconnectedVoters) > 0 {
-		fmt.Fprintln(output, "These voters receive no entries. If that lasts, restore the links between the peer addresses of those nodes.")
-	}
-	if printShardProblems(output, status.ReplacedVoters); len(status.ReplacedVoters) > 0 {
-		fmt.Fprintf(output, "These shards have no majority: %s.\n", replacedVoterAdvice)
 	}
 	table := newTable(output)
 	fmt.Fprintf(table, "\nFormat version:\t%s\n", describeFormatVersion(status))
@@ -112,13 +80,28 @@ func printStatus(output io.Writer, status *cluster.Status) error {
 	fmt.Fprintf(table, "Shards pinning the log:\t%s\n", formatIDs(status.PinningShards))
 	fmt.Fprintf(table, "Throttled shards:\t%s\n", formatIDs(status.ThrottledShards))
 	fmt.Fprintf(table, "Shards without disk space:\t%s\n", formatIDs(status.DiskFullShards))
-	fmt.Fprintf(table, "Shards ahead of the clocks:\t%s\n", formatList(status.TimeAheadShards, func(shard cluster.ShardStatus) string {
+	fmt.Fprintf(table, "Shards ahead of the clocks:\t%s\n", cluster.FormatList(status.TimeAheadShards, func(shard cluster.ShardStatus) string {
 		return fmt.Sprintf("%d (%s)", shard.ID, (time.Duration(shard.TimeAheadMs) * time.Millisecond).Round(time.Second))
 	}))
 	printShards(table, "Hottest shards", status.HottestShards)
 	printShards(table, "Shards with the highest lag", status.LaggingShards)
 	printShards(table, "All shards", status.Shards)
 	return table.Flush()
+}
+
+func printProblem(output io.Writer, problem cluster.Problem) {
+	label := "Warning"
+	if problem.Severity == cluster.SeverityDegraded {
+		label = "Problem"
+	}
+	fmt.Fprintf(output, "%s: %s\n", label, escapeText(problem.Summary))
+	for _, line := range problem.Details {
+		fmt.Fprintf(output, "  %s\n", escapeText(line))
+	}
+	if problem.Advice != "" {
+		fmt.Fprintf(output, "  %s\n", problem.Advice)
+	}
+	fmt.Fprintln(output)
 }
 
 func describeFormatVersion(status *cluster.Status) string {
@@ -136,40 +119,11 @@ func describeFormatVersion(status *cluster.Status) string {
 
 func printNodes(output io.Writer, nodes []cluster.NodeStatus) error {
 	table := newTable(output)
-	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tLAG\tLOG\tREPLAY\tTABLES")
+	fmt.Fprintln(table, "NODE\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tLAG\tLOG\tREPLAY\tTABLES\tDISK USED")
 	for _, node := range nodes {
-		state := node.State
-		if state == "active" && node.CannotServe() && !node.Ready {
-			state = "not serving"
-		} else if state == "active" && !node.Ready {
-			state = "catching up"
-		}
-		if node.SlowReason != "" {
-			state += ", slow"
-		}
-		if node.IsDiskFull {
-			state += ", disk full"
-		}
-		if node.PlacementState != "active" {
-			state += ", " + node.PlacementState
-		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\n", node.ID, escapeText(node.ClientAddress), escapeText(node.Zone), state,
-			node.ReplicaCount, node.LeaderCount, node.MaxLag, humanize.IBytes(node.LogBytes), humanize.IBytes(node.ReplayBytes), humanize.IBytes(node.TableBytes))
-	}
-	for _, node := range nodes {
-		if node.Problem != "" {
-			fmt.Fprintf(table, "Node %d (%s): %s\n", node.ID, node.State, escapeText(node.Problem))
-		}
-		if node.SlowReason != "" {
-			fmt.Fprintf(table, "Node %d is slow and yields its leaderships: %s\n", node.ID, escapeText(node.SlowReason))
-		}
-		if !clock.IsAgreement(node.WallClockAheadMs, 0) {
-			fmt.Fprintf(table, "Node %d: its wall clock differs from cluster time by %s; correct it, or run \"onelog accept-clock\"\n",
-				node.ID, (time.Duration(node.WallClockAheadMs) * time.Millisecond).Round(time.Second))
-		}
-		if len(node.PinningShards) > 0 {
-			fmt.Fprintf(table, "Node %d: log pinned by shards %s\n", node.ID, formatIDs(node.PinningShards))
-		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, escapeText(node.ClientAddress), escapeText(node.Zone),
+			node.DescribeState(), node.ReplicaCount, node.LeaderCount, node.MaxLag,
+			humanize.IBytes(node.LogBytes), humanize.IBytes(node.ReplayBytes), humanize.IBytes(node.TableBytes), node.DescribeDiskUse())
 	}
 	return table.Flush()
 }
@@ -189,25 +143,7 @@ func printShards(table io.Writer, title string, shards []cluster.ShardStatus) {
 	}
 }
 
-func formatIDs(ids []uint32) string {
-	return formatList(ids, func(id uint32) string { return fmt.Sprint(id) })
-}
-
-// formatList lists the first few elements.
-func formatList[T any](elements []T, formatElement func(T) string) string {
-	const limit = 20
-	if len(elements) == 0 {
-		return "none"
-	}
-	var texts []string
-	for _, element := range elements[:min(len(elements), limit)] {
-		texts = append(texts, formatElement(element))
-	}
-	if len(elements) > limit {
-		texts = append(texts, fmt.Sprintf("and %d more", len(elements)-limit))
-	}
-	return strings.Join(texts, " ")
-}
+func formatIDs(ids []uint32) string { return cluster.FormatIDs(ids) }
 
 // escapeText escapes the control characters in text that came from a node.
 func escapeText(text string) string {

@@ -2,15 +2,12 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 )
-
-const replacedVoterAdvice = `restart their nodes with the data directories that hold the voters, or see "onelog recover"`
 
 func init() { rootCommand.AddCommand(newTrustCommand()) }
 
@@ -57,7 +54,9 @@ nodes instead if you can. Without --accept-data-loss, the command only lists the
 		case *acceptsLoss || len(waiting) == 0:
 			fmt.Fprintf(output, "Trusted the disks of %d waiting replicas.\n", len(waiting))
 		default:
-			printShardProblems(output, waiting)
+			for _, line := range cluster.DescribeShardProblems(waiting) {
+				fmt.Fprintln(output, escapeText(line))
+			}
 		}
 		if err == nil && !*acceptsLoss && len(waiting) > 0 {
 			return fmt.Errorf("nothing was changed: add --accept-data-loss to let %d replicas vote", len(waiting))
@@ -77,22 +76,5 @@ func checkVotersArePresent(replaced []cluster.ShardProblem) error {
 		shardIDs = append(shardIDs, voter.ShardID)
 	}
 	return fmt.Errorf(`nothing was changed: trusted disks give shards %s no majority, because the nodes that "onelog status" lists run with other data directories: %s; `+
-		"for other shards, name them as arguments", formatIDs(slices.Compact(shardIDs)), replacedVoterAdvice)
-}
-
-// printShardProblems prints one line for the shards that have one node and reason.
-func printShardProblems(output io.Writer, problems []cluster.ShardProblem) {
-	var lines []cluster.ShardProblem
-	shardIDs := map[cluster.ShardProblem][]uint32{}
-	for _, problem := range problems {
-		line := cluster.ShardProblem{NodeID: problem.NodeID, Reason: problem.Reason}
-		if shardIDs[line] == nil {
-			lines = append(lines, line)
-		}
-		shardIDs[line] = append(shardIDs[line], problem.ShardID)
-	}
-	slices.SortStableFunc(lines, func(a, b cluster.ShardProblem) int { return int(a.NodeID) - int(b.NodeID) })
-	for _, line := range lines {
-		fmt.Fprintf(output, "Node %d, shards %s: %s\n", line.NodeID, formatIDs(shardIDs[line]), escapeText(line.Reason))
-	}
+		"for other shards, name them as arguments", formatIDs(slices.Compact(shardIDs)), cluster.ReplacedVoterAdvice)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -14,12 +13,8 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// topShardCount is the length of the rankings in a Status.
-	topShardCount = 5
-	// sampleInterval separates the two polls of SampleStatus.
-	sampleInterval = 250 * time.Millisecond
-)
+// topShardCount is the length of the rankings in a Status.
+const topShardCount = 5
 
 // Status summarizes a cluster. Its lists of shard IDs include the metadata
 // group as shard 0.
@@ -34,9 +29,12 @@ type Status struct {
 	Nodes         []NodeStatus `json:"nodes"`
 	// AllShardsHaveLeader is true if LeaderlessShards is empty.
 	AllShardsHaveLeader bool `json:"all_shards_have_leader"`
-	// Healthy is true if, in addition, every shard's members are exactly its
-	// placement, running, intact, caught up and know cluster time, no disk is full, and TimeAheadShards is empty.
-	Healthy bool `json:"healthy"`
+	// Healthy is true if, in addition, every shard's members are exactly its placement, running, intact, caught up
+	// and know cluster time, no disk is full, and TimeAheadShards is empty. It follows from Health.
+	Healthy bool   `json:"healthy"`
+	Health  Health `json:"health"`
+	// Repair is nil unless running nodes lack replicas.
+	Repair *RepairProgress `json:"repair,omitempty"`
 	// LeaderlessShards have no leader that a majority follows.
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
 	// WaitingReplicas are in leaderless shards, and lack evidence that their disk is current.
@@ -101,23 +99,39 @@ type NodeStatus struct {
 	// IsDiskFull is set while FreeBytes is below the node's reserve.
 	IsDiskFull bool   `json:"is_disk_full,omitempty"`
 	FreeBytes  uint64 `json:"free_bytes"`
+	// DiskBytes is the size of the file system, or 0 if it is unknown.
+	DiskBytes uint64 `json:"disk_bytes"`
+	// CurrentCount of the PlacedCount replicas that are placed on the node are voters that have caught up.
+	// RepairingCount of the others make progress, because the node can serve and their shards have leaders.
+	PlacedCount    int `json:"placed_count"`
+	CurrentCount   int `json:"current_count"`
+	RepairingCount int `json:"repairing_count"`
 	// WallClockAheadMs is the node's wall clock minus cluster time.
 	WallClockAheadMs int64 `json:"wall_clock_ahead_ms"`
 	// LacksClusterTime is set while the node's replicas refuse requests for that reason.
 	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
 	// SlowReason is set while the node is much slower than its peers, and therefore yields its leaderships.
 	SlowReason string `json:"slow_reason,omitempty"`
+
+	// copyCount of the repairing replicas are no voters yet.
+	copyCount int
+	// minorityCount of the placed replicas are in shards of which no majority runs.
+	minorityCount         int
+	hasUnrecordedLocation bool
 }
 
 // ShardStatus summarizes one shard.
 type ShardStatus struct {
 	ID uint32 `json:"id"`
 	// LeaderNodeID is 0 without a leader that a majority follows.
-	LeaderNodeID   uint32   `json:"leader_node_id"`
-	Placement      []uint32 `json:"placement"`
-	Voters         []uint32 `json:"voters"`
-	Learners       []uint32 `json:"learners,omitempty"`
-	LiveVoterCount int      `json:"live_voter_count"`
+	LeaderNodeID   uint32     `json:"leader_node_id"`
+	Placement      []uint32   `json:"placement"`
+	Voters         []uint32   `json:"voters"`
+	Learners       []uint32   `json:"learners,omitempty"`
+	LiveVoterCount int        `json:"live_voter_count"`
+	State          ShardState `json:"state"`
+	// SpareVoterCount is the number of intact, current voters on nodes that can write, minus a majority.
+	SpareVoterCount int `json:"spare_voter_count"`
 	// Lag is the number of entries that the slowest voter lacks.
 	Lag uint64 `json:"lag_entries"`
 	// TimeAheadMs is how far the shard time is ahead of the clocks that the leader knows.
@@ -126,8 +140,13 @@ type ShardStatus struct {
 	// its process started.
 	WriteCount uint64 `json:"write_count"`
 	ReadCount  uint64 `json:"read_count"`
-	// RequestsPerSecond is set by SampleStatus only.
+	// RequestsPerSecond is set by a Sampler only.
 	RequestsPerSecond uint64 `json:"requests_per_second"`
+
+	// majoritySize also counts the voters that are placeholders.
+	majoritySize int
+	// intactVoterIDs are the nodes of the live voters without damage.
+	intactVoterIDs []uint32
 }
 
 // CollectStatus polls every node of the cluster that the endpoints belong to.
@@ -140,50 +159,6 @@ func CollectStatus(ctx context.Context, dial DialFunc, endpoints []string) (*Sta
 		return nil, err
 	}
 	return TakeSurvey(ctx, connections, topology).GetStatus(), nil
-}
-
-// SampleStatus polls every node twice, and ranks the hottest shards by their
-// present request rate. In an idle cluster it ranks them by their counts.
-func (c *Client) SampleStatus(ctx context.Context) (*Status, error) {
-	start := time.Now()
-	earlier := c.TakeSurvey(ctx).GetStatus()
-	if err := clock.Sleep(ctx, sampleInterval-time.Since(start)); err != nil {
-		return nil, err
-	}
-	elapsed := time.Since(start)
-	survey := c.TakeSurvey(ctx)
-	c.resolveLeaderChanges(ctx, survey, earlier)
-	status := survey.GetStatus()
-	status.rankByRate(earlier, elapsed)
-	c.reportStoppedController(ctx, status)
-	return status, ctx.Err()
-}
-
-// resolveLeaderChanges polls again for the shards that have lost their leader since earlier. Nodes
-// answer at different times, so a poll during a routine transfer finds no confirmed leader either.
-func (c *Client) resolveLeaderChanges(ctx context.Context, survey *Survey, earlier *Status) {
-	var later *Survey
-	for id := range survey.Shards {
-		if survey.Shards[id].HasConfirmedLeader() || earlier.Shards[id].LeaderNodeID == 0 {
-			continue
-		}
-		if later == nil {
-			_ = clock.Sleep(ctx, sampleInterval)
-			later = pollTopology(ctx, survey.Topology, c.GetStatus)
-		}
-		survey.Shards[id] = later.Shards[id]
-	}
-}
-
-func (s *Status) rankByRate(earlier *Status, elapsed time.Duration) {
-	for id := range s.Shards {
-		// A replica that restarts or leaves takes its counts with it.
-		count := s.Shards[id].getRequestCount()
-		s.Shards[id].RequestsPerSecond = uint64(float64(count-min(count, earlier.Shards[id].getRequestCount())) / elapsed.Seconds())
-	}
-	if hottest := RankShards(s.Shards[1:], func(shard ShardStatus) uint64 { return shard.RequestsPerSecond }); len(hottest) > 0 {
-		s.HottestShards = hottest
-	}
 }
 
 func (s ShardStatus) getRequestCount() uint64 { return s.WriteCount + s.ReadCount }
@@ -238,15 +213,17 @@ func (s *Survey) GetStatus() *Status {
 		if len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
 			result.MovingShards = append(result.MovingShards, shard.ID)
 		}
+	}
+	result.classifyShards()
+	for _, shard := range result.Shards {
 		if shard.TimeAheadMs > clock.MaxDeviationMs {
 			result.TimeAheadShards = append(result.TimeAheadShards, shard)
 		}
 	}
 	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
-	result.Healthy = result.AllShardsHaveLeader && len(result.UnderReplicatedShards) == 0 && len(result.MovingShards) == 0 && len(result.TimeAheadShards) == 0 &&
-		len(result.DamagedReplicas) == 0 && !slices.ContainsFunc(result.Nodes, func(node NodeStatus) bool { return node.LacksClusterTime || node.IsDiskFull || node.CannotServe() })
-	result.Healthy = result.Healthy && !slices.ContainsFunc(s.Topology.Nodes, s.hasUnrecordedLocation)
+	result.Repair = measureRepair(result.Nodes)
+	result.AssessHealth()
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
 	return result
@@ -278,6 +255,47 @@ func (s *Survey) listDisconnectedVoters() []ShardProblem {
 // CannotServe reports whether a running node with replicas has a problem.
 func (n NodeStatus) CannotServe() bool { return n.ReplicaCount > 0 && n.Problem != "" }
 
+func (n NodeStatus) isDown() bool { return n.State == "unreachable" }
+
+// isStalled reports whether the node runs, but refuses requests for another reason than a full disk.
+func (n NodeStatus) isStalled() bool {
+	return n.LacksClusterTime || n.CannotServe() && !n.Ready && !n.IsDiskFull
+}
+
+// DescribeState returns the state of the node with all its qualifiers.
+func (n NodeStatus) DescribeState() string {
+	state := n.State
+	switch {
+	case state != "active":
+	case n.isStalled():
+		state = "not serving"
+	case n.copyCount > 0:
+		state = fmt.Sprintf("receiving replicas (%d of %d)", n.CurrentCount, n.PlacedCount)
+	case n.RepairingCount > 0:
+		state = fmt.Sprintf("catching up (%d of %d)", n.CurrentCount, n.PlacedCount)
+	case !n.Ready:
+		state = "catching up"
+	}
+	if n.SlowReason != "" {
+		state += ", slow"
+	}
+	if n.IsDiskFull {
+		state += ", disk full"
+	}
+	if n.PlacementState != "active" {
+		state += ", " + n.PlacementState
+	}
+	return state
+}
+
+// DescribeDiskUse returns the used share of the node's file system, or "-" if that is unknown.
+func (n NodeStatus) DescribeDiskUse() string {
+	if n.DiskBytes == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f%%", 100-100*float64(n.FreeBytes)/float64(n.DiskBytes))
+}
+
 func listSpreadShards(topology *nodev1.Topology) []uint32 {
 	shardIDs := []uint32{}
 	for id, placed := range topology.Shards {
@@ -298,7 +316,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	}
 	reported := s.Statuses[descriptor.Id]
 	if reported == nil {
-		node.State, node.Problem = "unreachable", s.Failures[descriptor.Id].Error()
+		node.State, node.Problem = "unreachable", describePollFailure(descriptor.ClientAddress, s.Failures[descriptor.Id])
 		return node
 	}
 	node.WallClockAheadMs, node.MaxFormatVersion = reported.GetWallClockAheadMs(), format.GetSupportedVersion(reported)
@@ -310,11 +328,12 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 			node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
 		}
 	}
-	if s.hasUnrecordedLocation(descriptor) {
+	node.hasUnrecordedLocation = s.hasUnrecordedLocation(descriptor)
+	if node.hasUnrecordedLocation {
 		node.Problem = cmp.Or(node.Problem, "the controller has not recorded the new location of the data directory yet")
 	}
 	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason
-	node.FreeBytes, node.IsDiskFull = reported.FreeBytes, reported.IsDiskFull()
+	node.FreeBytes, node.DiskBytes, node.IsDiskFull = reported.FreeBytes, reported.DiskBytes, reported.IsDiskFull()
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
 	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
 	for _, replica := range reported.Replicas {
@@ -333,7 +352,7 @@ func (s *Survey) getShardReport(shardID uint32) planner.ShardReport {
 	return s.Shards[shardID]
 }
 
-// summarizeShard also adds the shard's leader and lag to nodes.
+// summarizeShard also adds the shard's replicas, leader and lag to nodes.
 func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardStatus {
 	report := &s.Shards[id]
 	shard := ShardStatus{ID: id, Placement: s.Topology.Shards[id].NodeIds}
@@ -341,8 +360,11 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 		shard.WriteCount += replica.Status.WriteCount
 		shard.ReadCount += replica.Status.ReadCount
 	}
+	var liveVoterIDs []uint32
+	placeholderCount := 0
 	for _, member := range report.Membership.GetMembers() {
 		if member.IsPlaceholder() {
+			placeholderCount++
 			continue
 		}
 		if member.Learner {
@@ -352,9 +374,14 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 		shard.Voters = append(shard.Voters, member.NodeId)
 		// A replica stays caught up when it is cut off from a leader that the others have.
 		if replica := report.FindReplica(member); replica.GetCaughtUp() && !replica.IsLagging && (replica.LeaderNodeId != 0 || !report.HasConfirmedLeader()) {
-			shard.LiveVoterCount++
+			liveVoterIDs = append(liveVoterIDs, member.NodeId)
+			if replica.Damage == "" {
+				shard.intactVoterIDs = append(shard.intactVoterIDs, member.NodeId)
+			}
 		}
 	}
+	shard.LiveVoterCount, shard.majoritySize = len(liveVoterIDs), (len(shard.Voters)+placeholderCount)/2+1
+	s.countPlacedReplicas(id, liveVoterIDs, nodes)
 	slices.Sort(shard.Voters)
 	if !report.HasConfirmedLeader() {
 		return shard

@@ -36,7 +36,7 @@ func openBrowserTab(t *testing.T) *browserTab {
 	binary, err := exec.LookPath("chromium")
 	require.NoError(t, err)
 	process := launcher.New().Bin(binary).Leakless(false).NoSandbox(os.Geteuid() == 0).
-		Set("disable-gpu").Set("disable-quic").Set("disable-component-update")
+		Set("disable-gpu").Set("disable-quic").Set("disable-component-update").Set("disable-background-networking")
 	controlURL, err := process.Launch()
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -94,12 +94,12 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 	tab, baseURL := openBrowserTab(t), "http://"+nodes.GetNodes()[0].HTTPAddress+"/"
 	require.NoError(t, tab.page.Navigate(baseURL))
 	require.NoError(t, tab.page.WaitLoad())
-	tab.waitForText("#verdict", "^All shards healthy$")
+	tab.waitForText("#verdict", "^Writes work, and no node")
 	tab.waitForText("#cluster-name", "^"+markup+"$")
 	tab.waitForText("#write-rate", "^0$")
 	tab.requireTrue(`document.querySelector("b") === null`)
 	// An election can follow the verdict above, so this reads the verdict and the map of one rendering.
-	tab.waitForExpression(`document.querySelector("#verdict").innerText === "All shards healthy" && document.querySelectorAll("#shard-map .healthy").length === 9`)
+	tab.waitForExpression(`document.querySelector("#verdict").className === "ok" && document.querySelectorAll("#shard-map .healthy").length === 9`)
 	tab.requireTrue(`getComputedStyle(document.querySelector("#shard-map")).display === "flex"`)
 
 	load := nodes.StartLoad()
@@ -109,11 +109,11 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 	load.Stop()
 
 	require.NoError(t, nodes.Kill(3))
-	tab.waitForText("#verdict", "^9 under-replicated shards$")
+	tab.waitForText("#verdict", "^Writes work, but node 3 .* is down; the cluster survives no more node failures")
 	tab.waitForText("#ready-nodes", "^2 of 3$")
 	tab.waitForText("#nodes tbody tr", `^3\s(?s:.*)unreachable`)
 	require.NoError(t, nodes.Pause(2))
-	tab.waitForText("#verdict", "^9 leaderless shards$")
+	tab.waitForText("#verdict", "^Writes are refused on all shards: nodes 2 and 3 are down")
 
 	tab.mutex.Lock()
 	assert.Empty(t, tab.failures)
@@ -128,7 +128,7 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 	for id := range uint32(3) {
 		require.NoError(t, nodes.Restart(id+1))
 	}
-	tab.waitForText("#verdict", "^All shards healthy$")
+	tab.waitForText("#verdict", "^Writes work, and no node")
 	tab.waitForText("#stale", "^$")
 
 	empty, err := nodes.AddNode(devtest.NewContext(t))

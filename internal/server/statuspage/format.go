@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"html/template"
 	"math"
+	"net/url"
 	"strings"
 	"time"
 
@@ -51,6 +52,14 @@ func formatDuration(duration time.Duration) string {
 	return humanize.FtoaWithDigits(float64(duration)/float64(time.Millisecond), 2) + " ms"
 }
 
+// capitalize takes a clause that begins with an ASCII letter.
+func capitalize(clause string) string { return strings.ToUpper(clause[:1]) + clause[1:] }
+
+// formatPageURL returns a link without a scheme, because all nodes of a cluster use the same one.
+func formatPageURL(httpAddress string) template.URL {
+	return template.URL((&url.URL{Host: httpAddress, Path: "/"}).String())
+}
+
 func getFormatters() template.FuncMap {
 	return template.FuncMap{
 		"formatBytes":      humanize.IBytes,
@@ -58,6 +67,8 @@ func getFormatters() template.FuncMap {
 		"formatPercentile": formatPercentile,
 		"formatCount":      func(count int) string { return humanize.Comma(int64(count)) },
 		"formatRate":       func(rate float64) string { return humanize.Comma(int64(math.Round(rate))) },
+		"capitalize":       capitalize,
+		"formatPageURL":    formatPageURL,
 		"formatIDs":        func(ids []uint32) string { return strings.Trim(fmt.Sprint(ids), "[]") },
 	}
 }

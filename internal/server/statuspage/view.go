@@ -13,27 +13,11 @@ import (
 const (
 	// listedShardCount is the length of the shard tables.
 	listedShardCount = 8
+	// linkedNodeCount is the number of other nodes to which a warning links.
+	linkedNodeCount = 5
 	// hotFactor is the multiple of the mean request rate above which a shard is hot.
 	hotFactor = 4
 )
-
-// health is the state of a shard. A higher value is more urgent.
-type health int
-
-const (
-	healthy health = iota
-	moving
-	pinning
-	underReplicated
-	damaged
-	throttled
-	leaderless
-	healthCount
-)
-
-func (h health) String() string {
-	return [healthCount]string{"healthy", "moving", "pinning", "under-replicated", "damaged", "throttled", "leaderless"}[h]
-}
 
 // rates are successful requests per second.
 type rates struct{ WriteRate, ReadRate float64 }
@@ -59,12 +43,11 @@ type nodeView struct {
 type shardView struct {
 	cluster.ShardStatus
 	rates
-	Health health
-	IsHot  bool
+	IsHot bool
 }
 
-type healthGroup struct {
-	Health     health
+type stateGroup struct {
+	State      cluster.ShardState
 	ShardCount int
 }
 
@@ -82,24 +65,50 @@ type view struct {
 	// Nodes lists those that need attention first. Shards is indexed by shard ID.
 	Nodes                              []nodeView
 	Shards, HotShards, UnhealthyShards []shardView
-	HealthGroups                       [healthCount]healthGroup
-	WorstHealth                        health
+	StateGroups                        []stateGroup
+	// OtherNodes are a few that answer, whose pages replace this one if the serving node fails.
+	OtherNodes []cluster.NodeStatus
+	// IsIsolated is set if the cluster has other nodes, and none of them answers.
+	IsIsolated bool
 }
 
-func newView(servingNodeID uint32, earlier, later sample) *view {
-	status := later.survey.GetStatus()
-	v := &view{Status: status, ServingNodeID: servingNodeID, Time: later.startTime.UTC(), Interval: later.startTime.Sub(earlier.startTime)}
+func newView(servingNodeID uint32, earlier, later cluster.Sample) *view {
+	status := later.Status
+	v := &view{Status: status, ServingNodeID: servingNodeID, Time: later.Time.UTC(), Interval: later.Time.Sub(earlier.Time)}
 	for _, shard := range status.Shards {
 		v.Shards = append(v.Shards, shardView{ShardStatus: shard})
 	}
 	for _, summary := range status.Nodes {
-		v.addNode(summary, earlier.survey.Statuses[summary.ID], later.survey.Statuses[summary.ID])
+		v.addNode(summary, earlier.Survey.Statuses[summary.ID], later.Survey.Statuses[summary.ID])
 	}
 	slices.SortStableFunc(v.Nodes, func(a, b nodeView) int { return cmp.Compare(b.getUrgency(), a.getUrgency()) })
-	v.classifyShards()
-	v.HotShards = selectShards(v.Shards[1:], shardView.getTotal)
-	v.UnhealthyShards = selectShards(v.Shards, func(shard shardView) float64 { return float64(shard.Health) })
+	v.groupShards()
+	v.selectOtherNodes(later.Survey)
+	v.HotShards = slices.DeleteFunc(slices.Clone(v.Shards[1:]), func(shard shardView) bool { return shard.getTotal() == 0 })
+	slices.SortStableFunc(v.HotShards, func(a, b shardView) int { return cmp.Compare(b.getTotal(), a.getTotal()) })
+	v.HotShards = v.HotShards[:min(len(v.HotShards), listedShardCount)]
+	for _, shard := range status.ListWorstShards(listedShardCount) {
+		v.UnhealthyShards = append(v.UnhealthyShards, v.Shards[shard.ID])
+	}
 	return v
+}
+
+// selectOtherNodes prefers the nodes that answer. Consecutive nodes are usually in different zones.
+func (v *view) selectOtherNodes(survey *cluster.Survey) {
+	var silentNodes []cluster.NodeStatus
+	for _, other := range v.Status.Nodes {
+		switch {
+		case other.ID == v.ServingNodeID:
+		case survey.Statuses[other.ID] != nil:
+			v.OtherNodes = append(v.OtherNodes, other)
+		default:
+			silentNodes = append(silentNodes, other)
+		}
+	}
+	if v.OtherNodes == nil {
+		v.OtherNodes, v.IsIsolated = silentNodes, silentNodes != nil
+	}
+	v.OtherNodes = v.OtherNodes[:min(len(v.OtherNodes), linkedNodeCount)]
 }
 
 func (n nodeView) getUrgency() int {
@@ -112,7 +121,8 @@ func (n nodeView) getUrgency() int {
 // addNode adds a node's row, and its share of the totals. earlier and later are
 // nil if the node did not answer.
 func (v *view) addNode(summary cluster.NodeStatus, earlier, later *nodev1.NodeStatus) {
-	row := nodeView{NodeStatus: summary, NeedsAttention: !summary.Ready || summary.Problem != "" || summary.SlowReason != "" || summary.PlacementState != "active"}
+	row := nodeView{NodeStatus: summary, NeedsAttention: !summary.Ready || summary.Problem != "" || summary.SlowReason != "" ||
+		summary.PlacementState != "active" || summary.RepairingCount > 0}
 	if earlier != nil && later != nil {
 		row.rates = v.addReplicaRates(earlier.Replicas, later.Replicas)
 		for _, target := range []*latencies{&row.latencies, &v.latencies} {
@@ -120,7 +130,9 @@ func (v *view) addNode(summary cluster.NodeStatus, earlier, later *nodev1.NodeSt
 			target.ReadLatency.addCounters(node.ReadLatencyPrefix, earlier.Counters, later.Counters)
 			target.SyncLatency.addCounters(node.SyncLatencyPrefix, earlier.Counters, later.Counters)
 		}
-		v.RefusalRate += v.computeRate(earlier.Counters["refused_requests"], later.Counters["refused_requests"])
+		for _, name := range []string{node.OverloadCounter, node.UnavailableCounter} {
+			v.RefusalRate += v.computeRate(earlier.Counters[name], later.Counters[name])
+		}
 	}
 	if summary.Ready {
 		v.ReadyNodeCount++
@@ -161,31 +173,16 @@ func computeIncrease(earlier, later uint64) uint64 {
 	return later - earlier
 }
 
-func (v *view) classifyShards() {
-	status := v.Status
-	var damagedShards []uint32
-	for _, replica := range status.DamagedReplicas {
-		damagedShards = append(damagedShards, replica.ShardID)
-	}
-	for state, shardIDs := range [healthCount][]uint32{
-		moving: status.MovingShards, pinning: status.PinningShards, underReplicated: status.UnderReplicatedShards,
-		damaged: damagedShards, throttled: status.ThrottledShards, leaderless: status.LeaderlessShards,
-	} {
-		v.HealthGroups[state].Health = health(state)
-		for _, id := range shardIDs {
-			v.Shards[id].Health, v.WorstHealth = health(state), health(state)
-		}
-	}
+func (v *view) groupShards() {
+	counts := map[cluster.ShardState]int{}
 	for id := range v.Shards {
 		shard := &v.Shards[id]
-		shard.IsHot = shard.getTotal() > hotFactor*v.getTotal()/float64(status.ShardCount)
-		v.HealthGroups[shard.Health].ShardCount++
+		shard.IsHot = shard.getTotal() > hotFactor*v.getTotal()/float64(v.Status.ShardCount)
+		counts[shard.State]++
 	}
-}
-
-// selectShards returns the few shards with the highest scores above 0.
-func selectShards(shards []shardView, getScore func(shardView) float64) []shardView {
-	selected := slices.DeleteFunc(slices.Clone(shards), func(shard shardView) bool { return getScore(shard) == 0 })
-	slices.SortStableFunc(selected, func(a, b shardView) int { return cmp.Compare(getScore(b), getScore(a)) })
-	return selected[:min(len(selected), listedShardCount)]
+	for _, state := range cluster.ListShardStates() {
+		if counts[state] > 0 {
+			v.StateGroups = append(v.StateGroups, stateGroup{state, counts[state]})
+		}
+	}
 }

@@ -18,13 +18,13 @@ const markup = `<script>"x"</script>`
 
 // buildSample describes three nodes, each with the only replica of the shard with
 // its ID. A node that is missing from writeCounts is unreachable.
-func buildSample(second int64, writeCounts map[uint32]uint64) sample {
+func buildSample(second int64, writeCounts map[uint32]uint64) cluster.Sample {
 	survey := &cluster.Survey{
 		Topology: &nodev1.Topology{ClusterName: markup, Shards: []*nodev1.Placement{{NodeIds: []uint32{1}}}},
 		Statuses: map[uint32]*nodev1.NodeStatus{}, Failures: map[uint32]error{},
 	}
 	for id := uint32(1); id <= 3; id++ {
-		descriptor := &nodev1.NodeDescriptor{Id: id, Zone: markup, ClientAddress: markup}
+		descriptor := &nodev1.NodeDescriptor{Id: id, Zone: markup, ClientAddress: markup, HttpAddress: markup}
 		survey.Topology.Nodes = append(survey.Topology.Nodes, descriptor)
 		survey.Topology.Shards = append(survey.Topology.Shards, &nodev1.Placement{NodeIds: []uint32{id}})
 		writeCount, isReachable := writeCounts[id]
@@ -39,7 +39,7 @@ func buildSample(second int64, writeCounts map[uint32]uint64) sample {
 		}
 	}
 	survey.Shards = planner.MergeReports(survey.Topology, survey.Statuses)
-	return sample{survey, time.Unix(second, 0)}
+	return cluster.Sample{Survey: survey, Status: survey.GetStatus(), Time: time.Unix(second, 0)}
 }
 
 func TestView_ComputesRatesWhenNodesRestartAndReturn(t *testing.T) {
@@ -57,7 +57,8 @@ func TestView_ComputesRatesWhenNodesRestartAndReturn(t *testing.T) {
 func TestPage_ListsASlowNodeFirstWithItsReason(t *testing.T) {
 	writeCounts := map[uint32]uint64{1: 0, 2: 0, 3: 0}
 	later := buildSample(12, writeCounts)
-	later.survey.Statuses[2].SlowReason = "its log sync time was 40ms"
+	later.Survey.Statuses[2].SlowReason = "its log sync time was 40ms"
+	later.Status = later.Survey.GetStatus()
 	v := newView(1, buildSample(10, writeCounts), later)
 	require.EqualValues(t, 2, v.Nodes[0].ID)
 	var page strings.Builder
@@ -73,6 +74,6 @@ func TestPage_ListsUnreachableNodesFirstAndEscapesText(t *testing.T) {
 	var page strings.Builder
 	require.NoError(t, parseTemplate().Execute(&page, v))
 	require.NotContains(t, page.String(), "<script>")
-	// The title, the heading, three zones, three addresses and one problem.
-	require.Equal(t, 9, strings.Count(page.String(), "&lt;script&gt;&#34;x&#34;"))
+	// The title, the heading, three zones and three addresses. Node 3 is in the headline, a summary and a detail, and the zone in a detail.
+	require.Equal(t, 12, strings.Count(page.String(), "&lt;script&gt;"))
 }

@@ -1,22 +1,86 @@
-// Replaces the content with a newer rendering, which keeps the scroll position.
-const refreshIntervalMs = 3000;
+// Keeps the page current. A failed node shows as stale after at most refreshIntervalMs + warningDelayMs.
+const refreshIntervalMs = 1500;
+const warningDelayMs = 3000;
 const timeoutMs = 20000;
 
+function isSameKind(node, model) {
+  return node.nodeName === model.nodeName && node.id === model.id;
+}
+
+function isSelected(node) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.getRangeAt(0).intersectsNode(node);
+}
+
+// Makes node equal to model. It keeps the elements, which hold the scroll positions and the focus.
+// Selected text keeps its value until the selection ends, except in the verdict.
+function updateNode(node, model) {
+  if (node.nodeType !== Node.ELEMENT_NODE) {
+    if (node.data !== model.data && (!isSelected(node) || node.parentNode.id === "verdict")) {
+      node.data = model.data;
+    }
+    return;
+  }
+  if (node.isEqualNode(model)) {
+    return;
+  }
+  for (const name of node.getAttributeNames().filter((name) => !model.hasAttribute(name))) {
+    node.removeAttribute(name);
+  }
+  for (const { name, value } of model.attributes) {
+    if (node.getAttribute(name) !== value) {
+      node.setAttribute(name, value);
+    }
+  }
+  updateChildren(node, model);
+}
+
+function updateChildren(parent, model) {
+  let next = parent.firstChild;
+  for (const modelChild of [...model.childNodes]) {
+    let match = next;
+    while (modelChild.id && match && !isSameKind(match, modelChild)) {
+      match = match.nextSibling;
+    }
+    if (!match || !isSameKind(match, modelChild)) {
+      parent.insertBefore(document.importNode(modelChild, true), next);
+      continue;
+    }
+    removeSiblings(next, match);
+    next = match.nextSibling;
+    updateNode(match, modelChild);
+  }
+  removeSiblings(next, null);
+}
+
+// Removes first and its following siblings, up to but without end.
+function removeSiblings(first, end) {
+  while (first !== end) {
+    const removed = first;
+    first = first.nextSibling;
+    removed.remove();
+  }
+}
+
+function setStale(isStale) {
+  document.body.classList.toggle("stale", isStale);
+}
+
 async function refreshPage() {
-  const banner = document.getElementById("stale");
+  const warningTimer = setTimeout(setStale, warningDelayMs, true);
   try {
     const response = await fetch(location.href, { signal: AbortSignal.timeout(timeoutMs) });
     if (!response.ok) {
       throw new Error(`HTTP status ${response.status}`);
     }
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
-    document.querySelector("main").replaceWith(page.querySelector("main"));
+    updateNode(document.querySelector("main"), page.querySelector("main"));
     document.title = page.title;
-    banner.hidden = true;
-  } catch (error) {
-    banner.textContent = `The figures below are stale: this node does not answer (${error.message}). Every other node serves the same page.`;
-    banner.hidden = false;
+    setStale(false);
+  } catch {
+    setStale(true);
   }
+  clearTimeout(warningTimer);
   scheduleRefresh();
 }
 
