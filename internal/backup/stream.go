@@ -61,7 +61,7 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 		}
 		if err == nil {
 			kind := keyspace.GetKind(key)
-			if kind == keyspace.KindIdempotency && record.ExpiresAt != 0 {
+			if kind.UsesRetentionTime() && record.ExpiresAt != 0 {
 				record.ExpiresAt = shardTime.ToDeadline(record.ExpiresAt)
 			}
 			err = visit(kind, key[keyspace.PrefixSize:], record)

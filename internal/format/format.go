@@ -13,7 +13,7 @@ import (
 )
 
 // CurrentVersion is the highest format version that this release supports.
-const CurrentVersion uint32 = 4
+const CurrentVersion uint32 = 5
 
 // GetVersion returns the format version that the cluster's nodes may write. A
 // node must read every version up to CurrentVersion, whatever its topology says.

@@ -22,18 +22,6 @@ const (
 	PrefixSize = 3
 )
 
-// Kind separates the record types within a slot.
-type Kind byte
-
-// The record kinds. KindState sorts first, and occurs only in a shard's first slot.
-const (
-	KindState Kind = iota
-	KindData
-	KindIdempotency
-	KindSession
-	kindEnd
-)
-
 // FindHashTag returns the text between the first '{' and the next '}', if that
 // is not empty.
 func FindHashTag(key []byte) ([]byte, bool) {
@@ -65,9 +53,6 @@ func AppendKey(buffer []byte, slot uint16, kind Kind, key []byte) []byte {
 	return append(append(binary.BigEndian.AppendUint16(buffer, slot), byte(kind)), key...)
 }
 
-// GetKind returns the kind of an engine key.
-func GetKind(key []byte) Kind { return Kind(key[PrefixSize-1]) }
-
 // Span is the range of engine keys that one shard owns.
 type Span struct {
 	Shard uint32
@@ -87,7 +72,7 @@ func GetSpan(shard, shardCount uint32) Span {
 		Shard:    shard,
 		StateKey: AppendKey(nil, first, KindState, nil),
 		Start:    AppendKey(nil, first, KindData, nil),
-		End:      AppendKey(nil, last, kindEnd, nil),
+		End:      AppendKey(nil, last, kindLimit, nil),
 	}
 }
 

@@ -44,6 +44,13 @@ func TestIsExpired_IncludesExpiryTime(t *testing.T) {
 	require.False(t, keyspace.Record{Version: 1}.IsExpired(10))
 }
 
+func TestDecodeRecord_RefusesExtendedRecordWithoutVersionOrExtension(t *testing.T) {
+	for _, encoded := range []string{"\x00\x00", "\x00\x00\x00\x01e", "\x00\x00\x03\x00value", "\x00\x00\x03\x02e"} {
+		_, err := keyspace.DecodeRecord([]byte(encoded))
+		require.Error(t, err, "%q", encoded)
+	}
+}
+
 func FuzzGetSlot(f *testing.F) {
 	f.Add([]byte("hold:{account}:7"))
 	f.Fuzz(func(t *testing.T, key []byte) {
@@ -59,15 +66,15 @@ func FuzzDecodeRecord(f *testing.F) {
 	seed := keyspace.AppendRecord(nil, keyspace.Record{Version: 3, ExpiresAt: 128, Value: []byte("value")})
 	require.Equal(f, []byte("\x80\x01\x03value"), seed, "the encoding is part of the disk format")
 	f.Add(seed)
+	extended := keyspace.AppendRecord(nil, keyspace.Record{Version: 3, Extension: []byte("ext"), Value: []byte("value")})
+	require.Equal(f, []byte("\x00\x00\x03\x03extvalue"), extended, "the encoding is part of the disk format")
+	f.Add(extended)
 	f.Add([]byte{})
 	f.Add([]byte{0x80})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, err := keyspace.DecodeRecord(data)
 		if err != nil {
 			return
-		}
-		if expected.Version == 0 {
-			expected = keyspace.Record{}
 		}
 		actual, err := keyspace.DecodeRecord(keyspace.AppendRecord(nil, expected))
 		require.NoError(t, err)

@@ -6,7 +6,7 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-// Record is the value of a data or idempotency key. The zero Record is an
+// Record is the value of every key but the state key. The zero Record is an
 // absent key, and its encoding is empty.
 type Record struct {
 	Version uint64
@@ -14,7 +14,12 @@ type Record struct {
 	// package shardtime. 0 means never.
 	ExpiresAt uint64
 	Value     []byte
+	// Extension is empty, or an encoded RecordExtension. It needs format version 5.
+	Extension []byte
 }
+
+// extendedVersion marks an extended record, whose version and extension follow. No stored record has that version.
+const extendedVersion = 0
 
 // IsExpired reports whether the record is absent at shardTime.
 func (r Record) IsExpired(shardTime uint64) bool {
@@ -27,17 +32,26 @@ func AppendRecord(buffer []byte, record Record) []byte {
 		return buffer
 	}
 	buffer = binary.AppendUvarint(buffer, record.ExpiresAt)
-	buffer = binary.AppendUvarint(buffer, record.Version)
-	return append(buffer, record.Value...)
+	if len(record.Extension) == 0 {
+		return append(binary.AppendUvarint(buffer, record.Version), record.Value...)
+	}
+	buffer = binary.AppendUvarint(append(buffer, extendedVersion), record.Version)
+	return append(wire.AppendBytes(buffer, record.Extension), record.Value...)
 }
 
-// DecodeRecord decodes a record. Its value aliases data.
+// DecodeRecord decodes a record. Its value and extension alias data.
 func DecodeRecord(data []byte) (Record, error) {
 	if len(data) == 0 {
 		return Record{}, nil
 	}
 	decoder := wire.NewDecoder(data)
 	record := Record{ExpiresAt: decoder.ReadUvarint(), Version: decoder.ReadUvarint()}
+	if record.Version == extendedVersion {
+		record.Version, record.Extension = decoder.ReadUvarint(), decoder.ReadBytes()
+		if record.Version == 0 || len(record.Extension) == 0 {
+			decoder.Fail()
+		}
+	}
 	record.Value = decoder.ReadRaw(decoder.Len())
 	return record, decoder.Err()
 }

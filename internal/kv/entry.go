@@ -16,6 +16,8 @@ const (
 	// flagLag puts a new retention lag after the deadline time, which may then be
 	// lower than the previous one. It needs format version 2.
 	flagLag byte = 2
+	// flagCut puts the cut number of this and all later entries at the end of the header. It needs format version 5.
+	flagCut byte = 4
 
 	tagRecord byte = 1
 	tagResult byte = 2
@@ -25,6 +27,17 @@ const (
 	tagNoFence byte = 4
 	// tagGrace replaces the grace bound of one class. It needs format version 4.
 	tagGrace byte = 5
+
+	// These tags need format version 5.
+
+	// tagRequest begins the effects of a request with its RequestSummary, and changes no state.
+	tagRequest byte = 6
+	// tagIntent adds an Intent, and tagResolution removes one. The records of a committed intent follow its resolution.
+	tagIntent     byte = 7
+	tagResolution byte = 8
+	// tagDecision adds a Decision, and tagNoDecision removes one.
+	tagDecision   byte = 9
+	tagNoDecision byte = 10
 )
 
 // effect is one change of a shard's state. Only the fields of its tag are valid.
@@ -40,6 +53,10 @@ type effect struct {
 	lastVersion uint64
 
 	graceBound *nodev1.GraceBound
+
+	// message is an encoded RequestSummary, Intent or Decision, and id names one of the latter two.
+	message []byte
+	id      uint64
 }
 
 func appendEntryHeader(entry []byte, time *shardtime.Time, setsLag bool) []byte {
@@ -82,6 +99,8 @@ type entryReader struct {
 	shardTime uint64
 	// retentionLag is valid with flagLag.
 	retentionLag int64
+	// cutNumber is valid with flagCut.
+	cutNumber uint64
 }
 
 func newEntryReader(entry []byte) entryReader {
@@ -91,7 +110,10 @@ func newEntryReader(entry []byte) entryReader {
 	if reader.flags&flagLag != 0 {
 		reader.retentionLag = int64(reader.decoder.ReadUint64())
 	}
-	if reader.flags&^(flagChecksum|flagLag) != 0 {
+	if reader.flags&flagCut != 0 {
+		reader.cutNumber = reader.decoder.ReadUvarint()
+	}
+	if reader.flags&^(flagChecksum|flagLag|flagCut) != 0 {
 		reader.decoder.Fail()
 	}
 	return reader
@@ -134,6 +156,10 @@ func (r *entryReader) readEffect(next *effect) bool {
 		next.fence, next.lastVersion = nil, 0
 	case tagGrace:
 		next.graceBound = &nodev1.GraceBound{GraceMs: r.decoder.ReadUvarint(), RetentionEndMs: r.decoder.ReadUvarint()}
+	case tagRequest, tagIntent, tagDecision:
+		next.message = r.decoder.ReadBytes()
+	case tagResolution, tagNoDecision:
+		next.id = r.decoder.ReadUint64()
 	default:
 		r.decoder.Fail()
 	}

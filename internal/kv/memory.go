@@ -140,7 +140,8 @@ func (t *Task) trimRecord(index int, encoded []byte) []byte {
 		return encoded
 	}
 	record, _ := keyspace.DecodeRecord(encoded)
-	return keyspace.AppendRecord(nil, keyspace.Record{Version: record.Version, ExpiresAt: record.ExpiresAt})
+	record.Value = nil
+	return keyspace.AppendRecord(nil, record)
 }
 
 // needsOnlyVersion reports whether the operation at index ignores the value of its record.

@@ -42,6 +42,9 @@ type State struct {
 	importFence *nodev1.ImportFence
 	sessions    sessionTable
 	graceBounds graceBounds
+	// cutNumber never decreases.
+	cutNumber    uint64
+	transactions transactionTable
 }
 
 // NewState returns the state that follows a flush or a snapshot.
@@ -61,6 +64,9 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		sessions:    sessions,
 		graceBounds: applied.GraceBounds,
 
+		cutNumber:    applied.CutNumber,
+		transactions: newTransactionTable(applied),
+
 		isUnmodifiedCopy:    applied.IsUnmodifiedCopy,
 		lastInheritedExpiry: applied.LastInheritedExpiryMs,
 	}, nil
@@ -69,6 +75,12 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 // ApplyEntry applies a committed entry, and reports whether it asks for a checksum.
 func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	reader := newEntryReader(entry)
+	if reader.flags&flagCut != 0 {
+		if reader.cutNumber < s.cutNumber {
+			return false, fmt.Errorf("entry has cut number %d, expected at least %d: %w", reader.cutNumber, s.cutNumber, wire.ErrMalformed)
+		}
+		s.cutNumber = reader.cutNumber
+	}
 	s.applyTime(&reader)
 	var next effect
 	s.expiries.dropExpired(s.time.Deadline)
@@ -85,12 +97,19 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 		case tagFence, tagNoFence:
 			s.importFence, s.lastVersion = next.fence, max(s.lastVersion, next.lastVersion)
 			continue
+		case tagRequest:
+			continue
+		case tagIntent, tagResolution, tagDecision, tagNoDecision:
+			if err := s.transactions.applyEffect(&next); err != nil {
+				return false, err
+			}
+			continue
 		}
 		record, err := keyspace.DecodeRecord(next.record)
 		if err != nil || len(next.key) <= keyspace.PrefixSize {
 			return false, fmt.Errorf("decode effect with a key of %d bytes: %w", len(next.key), wire.ErrMalformed)
 		}
-		if keyspace.GetKind(next.key) == keyspace.KindData {
+		if keyspace.GetKind(next.key).IsUserData() {
 			s.lastVersion = max(s.lastVersion, record.Version)
 			if record.ExpiresAt > s.time.Deadline {
 				s.expiries.addExpiry(record.ExpiresAt)
@@ -133,6 +152,9 @@ func (s *State) Export() *nodev1.AppliedState {
 		ImportFence:    s.importFence,
 		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
+		CutNumber:      s.cutNumber,
+		Intents:        listByID(s.transactions.intents),
+		Decisions:      listByID(s.transactions.decisions),
 
 		IsUnmodifiedCopy:      s.isUnmodifiedCopy,
 		LastInheritedExpiryMs: s.lastInheritedExpiry,

@@ -42,7 +42,7 @@ func (t *Time) NeedsFormatVersion2() bool { return t.RetentionLag != 0 || len(t.
 
 // HasExpired reports whether a record of a kind is absent at t.
 func (t *Time) HasExpired(kind keyspace.Kind, record keyspace.Record) bool {
-	if kind == keyspace.KindIdempotency {
+	if kind.UsesRetentionTime() {
 		return record.IsExpired(t.GetRetention())
 	}
 	for _, rewind := range t.Rewinds {

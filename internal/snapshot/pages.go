@@ -4,16 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-// ComputePageChecksum returns the value of page.Checksum.
-func ComputePageChecksum(page *nodev1.RepairPage) (uint64, error) {
-	data, err := (&nodev1.RepairPage{State: page.State, Entries: page.Entries, Gaps: page.Gaps, IsLast: page.IsLast}).MarshalVT()
-	return xxhash.Sum64(data), err
-}
 
 // SetPageRecord applies a change to a page that starts after position. It ignores a key that the page does not cover.
 func SetPageRecord(page *nodev1.RepairPage, position, key, record []byte) {

@@ -69,18 +69,6 @@ func WaitForBytes(ctx context.Context, limiter *rate.Limiter, size int) error {
 	return ctx.Err()
 }
 
-// updateChecksum adds the content of chunk to digest and returns the sum.
-func updateChecksum(digest *xxhash.Digest, chunk *nodev1.SnapshotChunk) (uint64, error) {
-	state, err := chunk.State.MarshalVT()
-	if err != nil {
-		return 0, err
-	}
-	header := binary.AppendUvarint(wire.AppendBytes(nil, state), uint64(len(chunk.Records)))
-	_, _ = digest.Write(fmt.Appendf(header, "%t", chunk.Last))
-	_, _ = digest.Write(chunk.Records)
-	return digest.Sum64(), nil
-}
-
 // Write sends state, without its replica ID, and the records of view that are
 // live at its shard time. version is the highest format version that they may
 // have. limiter may be nil.
@@ -92,12 +80,8 @@ func Write(ctx context.Context, version uint32, state *nodev1.AppliedState, view
 // ComputeChecksum returns a checksum of what Write would send. It is equal on
 // equal replicas, whatever they have flushed, compacted or reclaimed.
 func ComputeChecksum(ctx context.Context, state *nodev1.AppliedState, view *engine.View, limiter *rate.Limiter) (*nodev1.Checksum, error) {
-	state = state.CloneVT()
-	state.RewindBound, state.TermStarts = nil, nil
-	state.FirstExpiryMs, state.LastExpiryMs, state.LastInheritedExpiryMs = 0, 0, 0
-	state.IsUnmodifiedCopy, state.LastWriteTerm, state.LastWriteIndex = false, 0, 0
 	// A constant version keeps replicas equal while their topologies differ.
-	return writeChunks(ctx, 1, state, view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
+	return writeChunks(ctx, 1, selectReplicatedState(state), view, limiter, func(*nodev1.SnapshotChunk) error { return nil })
 }
 
 func newFirstChunk(version uint32, state *nodev1.AppliedState) *nodev1.SnapshotChunk {

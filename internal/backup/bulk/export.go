@@ -70,11 +70,11 @@ func (e *Exporter) exportShard(ctx context.Context, admin *cluster.Client, shard
 	var block []byte
 	var counts ExportSummary
 	err := backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
-		if kind == keyspace.KindSession {
-			return nil // A client belongs to one cluster.
+		if kind.IsKnown() && !kind.IsExported() {
+			return nil
 		}
 		exported := record{key: key, value: stored.Value, version: stored.Version, expiresAtMs: stored.ExpiresAt}
-		if kind != keyspace.KindData {
+		if !kind.IsUserData() {
 			decoder := wire.NewDecoder(key)
 			exported.key = decoder.ReadBytes()
 			if exported.idempotencyKey = decoder.ReadRaw(decoder.Len()); kind != keyspace.KindIdempotency || decoder.Err() != nil {

@@ -204,7 +204,7 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 	switch {
 	case shardTime.HasExpired(kind, record):
 		return 0, false
-	case kind == keyspace.KindIdempotency:
+	case kind.UsesRetentionTime():
 		return record.ExpiresAt, true
 	default:
 		return shardTime.ToRetention(record.ExpiresAt), true

@@ -63,7 +63,7 @@ func (b expiryBuckets) sumBytesUpTo(shardTime uint64) (size uint64) {
 
 // addRecord takes the result of getExpiry.
 func (h *expiryHistogram) addRecord(key, value []byte, expiresAt uint64, shardTime *shardtime.Time) {
-	if size := len(key) + len(value); keyspace.GetKind(key) == keyspace.KindIdempotency {
+	if size := len(key) + len(value); keyspace.GetKind(key).UsesRetentionTime() {
 		h.retentions.addRecord(size, expiresAt, shardTime.GetRetention())
 	} else {
 		h.deadlines.addRecord(size, shardTime.ToDeadline(expiresAt), shardTime.Deadline)

@@ -56,6 +56,9 @@ func (i *Installer) addRecord(key, value []byte) error {
 	if len(key) < keyspace.PrefixSize || bytes.Compare(key, i.span.Start) < 0 || bytes.Compare(key, i.span.End) >= 0 {
 		return fmt.Errorf("key %.16x is outside the span [%x, %x)", key, i.span.Start, i.span.End)
 	}
+	if !keyspace.GetKind(key).IsKnown() {
+		return fmt.Errorf("key %.3x has a kind that this release lacks", key)
+	}
 	if bytes.Compare(key, i.lastKey) <= 0 {
 		return fmt.Errorf("key %.16x is not above the previous key %.16x", key, i.lastKey)
 	}
@@ -66,7 +69,7 @@ func (i *Installer) addRecord(key, value []byte) error {
 	i.lastKey = append(i.lastKey[:0], key...)
 	switch {
 	case record.ExpiresAt == 0:
-	case keyspace.GetKind(key) == keyspace.KindIdempotency:
+	case keyspace.GetKind(key).UsesRetentionTime():
 		i.retentions.addRecord(len(key)+len(value), record.ExpiresAt)
 	default:
 		i.deadlines.addRecord(len(key)+len(value), record.ExpiresAt)

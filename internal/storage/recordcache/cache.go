@@ -94,7 +94,7 @@ func (c *Cache) Add(owner Owner, key, record []byte, hasValue bool) {
 // with an expiry, because most of those are tokens that nobody reads again.
 func (c *Cache) AddTable(owner Owner, table *memtable.Table) {
 	for key, encoded := range table.ListEntries() {
-		if keyspace.GetKind(key) != keyspace.KindData {
+		if !keyspace.GetKind(key).IsCached() {
 			continue
 		}
 		record, _ := keyspace.DecodeRecord(encoded)

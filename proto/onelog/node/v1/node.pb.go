@@ -1441,8 +1441,13 @@ type AppliedState struct {
 	// The deadline time by which the TTLs that last_expiry_ms omits have ended, or 0 if that is unknown.
 	// Releases that lack the field drop it, so no checksum of replicas covers it.
 	LastInheritedExpiryMs uint64 `protobuf:"varint,70,opt,name=last_inherited_expiry_ms,json=lastInheritedExpiryMs,proto3" json:"last_inherited_expiry_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The cut number of the last applied entry. This and the next two need format version 5.
+	CutNumber uint64 `protobuf:"varint,80,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
+	// Ordered by id, and by attempt_id.
+	Intents       []*Intent   `protobuf:"bytes,81,rep,name=intents,proto3" json:"intents,omitempty"`
+	Decisions     []*Decision `protobuf:"bytes,82,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -1613,6 +1618,27 @@ func (x *AppliedState) GetLastInheritedExpiryMs() uint64 {
 		return x.LastInheritedExpiryMs
 	}
 	return 0
+}
+
+func (x *AppliedState) GetCutNumber() uint64 {
+	if x != nil {
+		return x.CutNumber
+	}
+	return 0
+}
+
+func (x *AppliedState) GetIntents() []*Intent {
+	if x != nil {
+		return x.Intents
+	}
+	return nil
+}
+
+func (x *AppliedState) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
 }
 
 // GraceBound covers the idempotency records whose grace period is at least grace_ms, and below
@@ -4076,7 +4102,7 @@ var File_onelog_node_v1_node_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x19onelog/node/v1/node.proto\x12\x0eonelog.node.v1\"\a\n" +
+	"\x19onelog/node/v1/node.proto\x12\x0eonelog.node.v1\x1a\x1bonelog/node/v1/effect.proto\"\a\n" +
 	"\x05Empty\"\xde\x05\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
@@ -4190,7 +4216,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
 	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x12&\n" +
 	"\x0flast_write_term\x18\a \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18\b \x01(\x04R\x0elastWriteIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xe7\x06\n" +
+	"\x10last_write_index\x18\b \x01(\x04R\x0elastWriteIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf0\a\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4216,7 +4242,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
 	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\x127\n" +
-	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\"Q\n" +
+	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\x12\x1d\n" +
+	"\n" +
+	"cut_number\x18P \x01(\x04R\tcutNumber\x120\n" +
+	"\aintents\x18Q \x03(\v2\x16.onelog.node.v1.IntentR\aintents\x126\n" +
+	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisions\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -4558,6 +4588,8 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	nil,                                 // 51: onelog.node.v1.RecoveryCondition.ReplicasEntry
 	(*RepairPage_Entry)(nil),            // 52: onelog.node.v1.RepairPage.Entry
 	(*RepairPage_Gap)(nil),              // 53: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 54: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 55: onelog.node.v1.Decision
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -4580,78 +4612,80 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	22, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
 	20, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
 	21, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	13, // 20: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 21: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 22: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	26, // 23: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	50, // 24: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	28, // 25: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	4,  // 26: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
-	6,  // 27: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	8,  // 28: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 29: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	13, // 30: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	51, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	36, // 32: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 33: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	36, // 34: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	12, // 35: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	36, // 36: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	43, // 37: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	19, // 38: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	52, // 39: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	53, // 40: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	40, // 41: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	19, // 42: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	37, // 44: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	25, // 45: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	29, // 46: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	29, // 47: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 48: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 49: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	30, // 50: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	31, // 51: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	32, // 52: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	33, // 53: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	34, // 54: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	35, // 55: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	38, // 56: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	38, // 57: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	46, // 58: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	42, // 59: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 60: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 61: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	39, // 62: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	39, // 63: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	47, // 64: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 65: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	27, // 66: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 67: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 68: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 69: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 70: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	13, // 71: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 72: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 73: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 74: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 75: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 77: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	41, // 79: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	46, // 80: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	44, // 81: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	45, // 82: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	46, // 83: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	48, // 84: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	48, // 85: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 86: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	66, // [66:87] is the sub-list for method output_type
-	45, // [45:66] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	54, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	55, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	13, // 22: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 23: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 24: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	26, // 25: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	50, // 26: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	28, // 27: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	4,  // 28: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
+	6,  // 29: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	8,  // 30: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 31: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	13, // 32: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	51, // 33: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	36, // 34: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 35: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	36, // 36: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	12, // 37: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	36, // 38: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	43, // 39: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	19, // 40: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	52, // 41: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	53, // 42: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	40, // 43: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	19, // 44: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 45: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	37, // 46: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	25, // 47: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	29, // 48: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	29, // 49: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 50: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 51: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	30, // 52: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	31, // 53: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	32, // 54: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	33, // 55: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	34, // 56: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	35, // 57: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	38, // 58: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	38, // 59: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	46, // 60: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	42, // 61: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	42, // 62: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	42, // 63: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	39, // 64: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	39, // 65: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	47, // 66: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 67: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	27, // 68: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 69: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 70: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 71: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 72: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	13, // 73: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 74: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 75: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 76: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 77: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 78: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 79: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
+	3,  // 80: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	41, // 81: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	46, // 82: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	44, // 83: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	45, // 84: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	46, // 85: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	48, // 86: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	48, // 87: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 88: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	68, // [68:89] is the sub-list for method output_type
+	47, // [47:68] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4659,6 +4693,7 @@ func file_onelog_node_v1_node_proto_init() {
 	if File_onelog_node_v1_node_proto != nil {
 		return
 	}
+	file_onelog_node_v1_effect_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
