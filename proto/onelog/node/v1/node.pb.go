@@ -580,9 +580,11 @@ type Topology struct {
 	// The lost_store_ids that were running as damaged when they were declared lost. Any other is kept while it cannot be read.
 	DiscardedStoreIds []uint64 `protobuf:"fixed64,62,rep,packed,name=discarded_store_ids,json=discardedStoreIds,proto3" json:"discarded_store_ids,omitempty"`
 	// Absent once the controller has checked every such store.
-	Unsurveyed    *UnsurveyedStores `protobuf:"bytes,63,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unsurveyed *UnsurveyedStores `protobuf:"bytes,63,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
+	// The lost_store_ids at whose address another or a damaged store answered. An earlier release also declared silent stores lost.
+	AnsweredStoreIds []uint64 `protobuf:"fixed64,64,rep,packed,name=answered_store_ids,json=answeredStoreIds,proto3" json:"answered_store_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -716,6 +718,13 @@ func (x *Topology) GetDiscardedStoreIds() []uint64 {
 func (x *Topology) GetUnsurveyed() *UnsurveyedStores {
 	if x != nil {
 		return x.Unsurveyed
+	}
+	return nil
+}
+
+func (x *Topology) GetAnsweredStoreIds() []uint64 {
+	if x != nil {
+		return x.AnsweredStoreIds
 	}
 	return nil
 }
@@ -988,7 +997,10 @@ type Membership struct {
 	// Absent unless recover created this membership or a predecessor of it.
 	Origin *RecoveryOrigin `protobuf:"bytes,60,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The longest one that has not ended is in effect. Earlier releases ignore them.
-	ExpiryDelays  []*ExpiryDelay `protobuf:"bytes,64,rep,name=expiry_delays,json=expiryDelays,proto3" json:"expiry_delays,omitempty"`
+	ExpiryDelays []*ExpiryDelay `protobuf:"bytes,64,rep,name=expiry_delays,json=expiryDelays,proto3" json:"expiry_delays,omitempty"`
+	// Identifies the shard's log, whose indexes recover and restore reuse. Each of them sets a new number, and
+	// no change of the members does. It is 0 after init, and after those commands of an earlier release.
+	HistoryNumber uint64 `protobuf:"fixed64,71,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,6 +1089,13 @@ func (x *Membership) GetExpiryDelays() []*ExpiryDelay {
 		return x.ExpiryDelays
 	}
 	return nil
+}
+
+func (x *Membership) GetHistoryNumber() uint64 {
+	if x != nil {
+		return x.HistoryNumber
+	}
+	return 0
 }
 
 // ExpiryDelay is how far a change of the voters and all later ones have advanced the time that their majority has reached.
@@ -4139,7 +4158,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xb3\x05\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xe1\x05\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -4160,7 +4179,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x13discarded_store_ids\x18> \x03(\x06R\x11discardedStoreIds\x12@\n" +
 	"\n" +
 	"unsurveyed\x18? \x01(\v2 .onelog.node.v1.UnsurveyedStoresR\n" +
-	"unsurveyedJ\x04\b=\x10>\"\x8b\x01\n" +
+	"unsurveyed\x12,\n" +
+	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIdsJ\x04\b=\x10>\"\x8b\x01\n" +
 	"\x10UnsurveyedStores\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12/\n" +
 	"\x13membership_versions\x18\x02 \x03(\x04R\x12membershipVersions\x12)\n" +
@@ -4179,7 +4199,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\xf5\x02\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\"\x9c\x03\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
@@ -4190,7 +4210,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0epolled_version\x18> \x01(\x04R\rpolledVersion\x123\n" +
 	"\babsences\x18? \x03(\v2\x17.onelog.node.v1.AbsenceR\babsences\x126\n" +
 	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\x12@\n" +
-	"\rexpiry_delays\x18@ \x03(\v2\x1b.onelog.node.v1.ExpiryDelayR\fexpiryDelays\"\x87\x01\n" +
+	"\rexpiry_delays\x18@ \x03(\v2\x1b.onelog.node.v1.ExpiryDelayR\fexpiryDelays\x12%\n" +
+	"\x0ehistory_number\x18G \x01(\x06R\rhistoryNumber\"\x87\x01\n" +
 	"\vExpiryDelay\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x1e\n" +
 	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\x12=\n" +

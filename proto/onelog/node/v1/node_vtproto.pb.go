@@ -186,6 +186,11 @@ func (m *Topology) CloneVT() *Topology {
 		copy(tmpContainer, rhs)
 		r.DiscardedStoreIds = tmpContainer
 	}
+	if rhs := m.AnsweredStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AnsweredStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -299,6 +304,7 @@ func (m *Membership) CloneVT() *Membership {
 	r.NeedsPoll = m.NeedsPoll
 	r.PolledVersion = m.PolledVersion
 	r.Origin = m.Origin.CloneVT()
+	r.HistoryNumber = m.HistoryNumber
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -1540,6 +1546,15 @@ func (this *Topology) EqualVT(that *Topology) bool {
 	if !this.Unsurveyed.EqualVT(that.Unsurveyed) {
 		return false
 	}
+	if len(this.AnsweredStoreIds) != len(that.AnsweredStoreIds) {
+		return false
+	}
+	for i, vx := range this.AnsweredStoreIds {
+		vy := that.AnsweredStoreIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1739,6 +1754,9 @@ func (this *Membership) EqualVT(that *Membership) bool {
 				return false
 			}
 		}
+	}
+	if this.HistoryNumber != that.HistoryNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3528,6 +3546,17 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AnsweredStoreIds) > 0 {
+		for iNdEx := len(m.AnsweredStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnsweredStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AnsweredStoreIds)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Unsurveyed != nil {
 		size, err := m.Unsurveyed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3921,6 +3950,14 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryNumber))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
 	}
 	if len(m.ExpiryDelays) > 0 {
 		for iNdEx := len(m.ExpiryDelays) - 1; iNdEx >= 0; iNdEx-- {
@@ -6924,6 +6961,9 @@ func (m *Topology) SizeVT() (n int) {
 		l = m.Unsurveyed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.AnsweredStoreIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnsweredStoreIds)*8)) + len(m.AnsweredStoreIds)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7052,6 +7092,9 @@ func (m *Membership) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HistoryNumber != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9469,6 +9512,58 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 64:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AnsweredStoreIds = append(m.AnsweredStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AnsweredStoreIds) == 0 {
+					m.AnsweredStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AnsweredStoreIds = append(m.AnsweredStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10321,6 +10416,16 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryNumber", wireType)
+			}
+			m.HistoryNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18356,6 +18461,58 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 64:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AnsweredStoreIds = append(m.AnsweredStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AnsweredStoreIds) == 0 {
+					m.AnsweredStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AnsweredStoreIds = append(m.AnsweredStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredStoreIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19205,6 +19362,16 @@ func (m *Membership) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryNumber", wireType)
+			}
+			m.HistoryNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
