@@ -2330,6 +2330,13 @@ type NodeStatus struct {
 	// Unix milliseconds. cluster_time_ms is 0 while the node does not know it.
 	WallClockMs   int64  `protobuf:"varint,16,opt,name=wall_clock_ms,json=wallClockMs,proto3" json:"wall_clock_ms,omitempty"`
 	ClusterTimeMs uint64 `protobuf:"varint,17,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	// The latest clock to which the node's own can step, in Unix milliseconds. 0 without cluster time.
+	LatestClockMs int64 `protobuf:"varint,19,opt,name=latest_clock_ms,json=latestClockMs,proto3" json:"latest_clock_ms,omitempty"`
+	// The time from which a start of all nodes would continue, or 0: see clock.StoredTime.
+	StoredTimeMs         int64  `protobuf:"varint,20,opt,name=stored_time_ms,json=storedTimeMs,proto3" json:"stored_time_ms,omitempty"`
+	StoredTimeGeneration uint64 `protobuf:"varint,21,opt,name=stored_time_generation,json=storedTimeGeneration,proto3" json:"stored_time_generation,omitempty"`
+	// Cluster time has continued from the stored time, and no wall clock has agreed with it since.
+	AwaitsAcceptClock bool `protobuf:"varint,22,opt,name=awaits_accept_clock,json=awaitsAcceptClock,proto3" json:"awaits_accept_clock,omitempty"`
 	// Absent without an open store.
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
 	// Why the node counts as slower than its peers, and therefore yields its leaderships.
@@ -2502,6 +2509,34 @@ func (x *NodeStatus) GetClusterTimeMs() uint64 {
 		return x.ClusterTimeMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLatestClockMs() int64 {
+	if x != nil {
+		return x.LatestClockMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStoredTimeMs() int64 {
+	if x != nil {
+		return x.StoredTimeMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStoredTimeGeneration() uint64 {
+	if x != nil {
+		return x.StoredTimeGeneration
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAwaitsAcceptClock() bool {
+	if x != nil {
+		return x.AwaitsAcceptClock
+	}
+	return false
 }
 
 func (x *NodeStatus) GetLoad() *Load {
@@ -4334,8 +4369,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"lacksSpace\x12,\n" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xbf\n" +
-	"\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xf3\v\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4357,7 +4391,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bcounters\x18\x0e \x03(\v2(.onelog.node.v1.NodeStatus.CountersEntryR\bcounters\x12,\n" +
 	"\x12max_format_version\x18\x0f \x01(\rR\x10maxFormatVersion\x12\"\n" +
 	"\rwall_clock_ms\x18\x10 \x01(\x03R\vwallClockMs\x12&\n" +
-	"\x0fcluster_time_ms\x18\x11 \x01(\x04R\rclusterTimeMs\x12(\n" +
+	"\x0fcluster_time_ms\x18\x11 \x01(\x04R\rclusterTimeMs\x12&\n" +
+	"\x0flatest_clock_ms\x18\x13 \x01(\x03R\rlatestClockMs\x12$\n" +
+	"\x0estored_time_ms\x18\x14 \x01(\x03R\fstoredTimeMs\x124\n" +
+	"\x16stored_time_generation\x18\x15 \x01(\x04R\x14storedTimeGeneration\x12.\n" +
+	"\x13awaits_accept_clock\x18\x16 \x01(\bR\x11awaitsAcceptClock\x12(\n" +
 	"\x04load\x18\x12 \x01(\v2\x14.onelog.node.v1.LoadR\x04load\x12\x1f\n" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
 	"slowReason\x12\x1f\n" +

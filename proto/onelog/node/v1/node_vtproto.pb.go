@@ -702,6 +702,10 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.MaxFormatVersion = m.MaxFormatVersion
 	r.WallClockMs = m.WallClockMs
 	r.ClusterTimeMs = m.ClusterTimeMs
+	r.LatestClockMs = m.LatestClockMs
+	r.StoredTimeMs = m.StoredTimeMs
+	r.StoredTimeGeneration = m.StoredTimeGeneration
+	r.AwaitsAcceptClock = m.AwaitsAcceptClock
 	r.Load = m.Load.CloneVT()
 	r.SlowReason = m.SlowReason
 	r.RecoveryId = m.RecoveryId
@@ -2425,6 +2429,18 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if !this.Load.EqualVT(that.Load) {
+		return false
+	}
+	if this.LatestClockMs != that.LatestClockMs {
+		return false
+	}
+	if this.StoredTimeMs != that.StoredTimeMs {
+		return false
+	}
+	if this.StoredTimeGeneration != that.StoredTimeGeneration {
+		return false
+	}
+	if this.AwaitsAcceptClock != that.AwaitsAcceptClock {
 		return false
 	}
 	if this.SlowReason != that.SlowReason {
@@ -5230,6 +5246,39 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.AwaitsAcceptClock {
+		i--
+		if m.AwaitsAcceptClock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.StoredTimeGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredTimeGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.StoredTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredTimeMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.LatestClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Load != nil {
 		size, err := m.Load.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7595,6 +7644,18 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.Load != nil {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LatestClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestClockMs))
+	}
+	if m.StoredTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredTimeMs))
+	}
+	if m.StoredTimeGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredTimeGeneration))
+	}
+	if m.AwaitsAcceptClock {
+		n += 3
 	}
 	l = len(m.SlowReason)
 	if l > 0 {
@@ -13619,6 +13680,83 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestClockMs", wireType)
+			}
+			m.LatestClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredTimeMs", wireType)
+			}
+			m.StoredTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredTimeGeneration", wireType)
+			}
+			m.StoredTimeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredTimeGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAcceptClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAcceptClock = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowReason", wireType)
@@ -22590,6 +22728,83 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestClockMs", wireType)
+			}
+			m.LatestClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredTimeMs", wireType)
+			}
+			m.StoredTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredTimeGeneration", wireType)
+			}
+			m.StoredTimeGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoredTimeGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAcceptClock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAcceptClock = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowReason", wireType)
