@@ -17,7 +17,9 @@ func newSetReplicasCommand() *cobra.Command {
 		Use:   "set-replicas COUNT",
 		Short: "Change the number of replicas per shard",
 		Long: `Change the number of replicas per shard. A write is acknowledged once a majority of that
-number has stored it. The cluster adds or removes the replicas by itself, and status shows the progress.`,
+number has stored it. The cluster adds or removes the replicas by itself, and status shows the progress.
+
+COUNT is at least 3. A cluster with fewer replicas never changes its members: use backup and restore.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, changeTimeout)

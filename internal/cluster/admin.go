@@ -139,6 +139,9 @@ func addNode(topology *nodev1.Topology, nodeStatus *nodev1.NodeStatus) error {
 			return planner.CheckIdentity(topology, known.Id, nodeStatus)
 		}
 	}
+	if err := checkMembersMayChange(topology); err != nil {
+		return err
+	}
 	if !isEmpty(nodeStatus) {
 		return errors.New("its data directory is not empty")
 	}
@@ -199,6 +202,9 @@ func checkNodeIDs(topology *nodev1.Topology, nodeIDs []uint32) error {
 // checkDrain refuses a drain that leaves too few running nodes, or that concerns
 // a shard that cannot change its membership.
 func checkDrain(topology *nodev1.Topology, survey *Survey, nodeIDs []uint32) error {
+	if err := checkMembersMayChange(topology); err != nil {
+		return err
+	}
 	var remainingCount, runningCount uint32
 	for _, descriptor := range topology.Nodes {
 		if descriptor.State != nodev1.NodeDescriptor_STATE_DRAINING {

@@ -24,6 +24,15 @@ func checkReplicasPerNode(options placement.Options, nodeCount int) error {
 	return nil
 }
 
+// checkMembersMayChange refuses every change of the members of a cluster that has fixed ones.
+func checkMembersMayChange(topology *nodev1.Topology) error {
+	if !topology.HasFixedMembers() {
+		return nil
+	}
+	return fmt.Errorf(`the replica count is %d, and a cluster with fewer than %d replicas never changes its members; `+
+		`run "onelog backup", and "onelog restore" on the empty nodes of a new cluster`, topology.ReplicaCount, nodev1.MinReplicaCount)
+}
+
 // countActiveNodes omits the dead and the draining nodes, which get no replicas.
 func countActiveNodes(topology *nodev1.Topology) (count int) {
 	for _, descriptor := range topology.Nodes {
@@ -51,6 +60,13 @@ func (s *adminService) SetReplicaCount(ctx context.Context, request *adminv1.Set
 	return s.editPlan(ctx, 1, inspectNothing, func(plan *adminv1.Plan) error {
 		if plan.Topology.ReplicaCount == request.ReplicaCount && plansReplicaCount(plan) {
 			return nil
+		}
+		if err := checkMembersMayChange(plan.Topology); err != nil {
+			return err
+		}
+		if request.ReplicaCount < nodev1.MinReplicaCount {
+			return fmt.Errorf(`replica count %d is less than %d; to get fewer replicas, run "onelog backup", and "onelog restore" on the empty nodes of a new cluster`,
+				request.ReplicaCount, nodev1.MinReplicaCount)
 		}
 		nodeCount := 0
 		for _, descriptor := range plan.Topology.Nodes {

@@ -41,8 +41,6 @@ type activation struct {
 	isContacted       bool
 	// laterMembership is nil or the result of acceptAbsence.
 	laterMembership *nodev1.Membership
-	// onlyVoterWait is the last argument of SetOnlyVoterWait.
-	onlyVoterWait string
 }
 
 // AssumeCurrent gives the replica the host's evidence that its disk is current.

@@ -115,9 +115,6 @@ func (g *Group) countAnswers(membership *nodev1.Membership) (silent []*nodev1.Me
 
 // advanceComparison sends the requests that are due, and ends a comparison that has its answers.
 func (g *Group) advanceComparison() {
-	if g.hasOnlyVoterWait() {
-		return
-	}
 	if g.canConfirmMarker() {
 		g.acceptDisk()
 		return
@@ -288,9 +285,6 @@ func (g *Group) describeMissingAnswers() string {
 	}
 	if g.hasLostOnlyCopy() {
 		return "the log has lost synced frames, which may have had acknowledged writes, and the shard has no other voter"
-	}
-	if g.hasOnlyVoterWait() {
-		return g.activation.onlyVoterWait
 	}
 	for _, membership := range c.memberships {
 		if silent, missingCount := g.countAnswers(membership); missingCount > 0 {

@@ -78,6 +78,16 @@ func (g *Group) SetReplicaCount(replicaCount int) {
 // count, as after a recovery. Such a shard serves reads and changes its membership, but takes no writes.
 func (g *Group) LacksWriteQuorum() bool { return g.lacksWriteQuorum }
 
+// MayBeOldOnlyVoter reports an only voter whose shard has more replicas in the topology, although no recovery has removed them.
+// Its disk is then from before an earlier release has raised the replica count.
+func (g *Group) MayBeOldOnlyVoter() bool {
+	return g.lacksWriteQuorum && !g.membership.IsRecovered() && !g.hasOtherVoter(g.membership)
+}
+
+func (g *Group) hasOtherVoter(membership *nodev1.Membership) bool {
+	return slices.ContainsFunc(membership.Members, func(m *nodev1.Member) bool { return !m.Learner && m.ReplicaId != g.id })
+}
+
 func (g *Group) requireLinks() {
 	for index := range g.members {
 		if link := g.members[index].link; link != nil {

@@ -111,9 +111,6 @@ func (w *worker) activateReplicas() (anyPending bool) {
 		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended || w.isRevoked(hosted) {
 			continue
 		}
-		if attemptedAll {
-			w.store.updateOnlyVoterWait(hosted)
-		}
 		if attemptedAll && hosted.CanActivate(isVerified) {
 			hosted.Activate()
 			w.markDirty(hosted)

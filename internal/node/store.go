@@ -55,7 +55,6 @@ type store struct {
 	scanJobs        chan readJob
 	repairWakeup    chan struct{}
 	topologyQueries topologyQueries
-	voterSearch     voterSearch
 	monitor         *monitor
 	health          health
 	space           spaceMonitor
@@ -116,7 +115,6 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
 	s.monitor = newMonitor(s)
-	s.voterSearch.wakeup = make(chan struct{}, 1)
 	s.space.initialize()
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))
@@ -142,7 +140,6 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.transport.Start()
 	s.startJob(s.confirmAddress)
 	s.startJob(s.pollTopologies)
-	s.startJob(s.runVoterSearch)
 	s.startJob(s.watchClientAddress)
 	s.startJob(s.monitor.run)
 	s.startJob(s.monitorSpace)

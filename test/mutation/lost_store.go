@@ -50,7 +50,7 @@ func init() {
 		{
 			name:         "replicas_removed_without_checksum",
 			replacements: []replacement{{"internal/cluster/planner/plan.go", " && !p.awaitsVerification(id)", ""}},
-			tests:        []testName{nameSimulationTest("TestSetReplicaCount_RepairsTheRemainingReplicaBeforeItRemovesTheOthers")},
+			tests:        []testName{nameSimulationTest("TestSetReplicaCount_RepairsARemainingReplicaBeforeItRemovesTheOthers")},
 		},
 	}...)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
@@ -96,19 +98,19 @@ func (c *testCluster) putRandomValue(key string, size int) []byte {
 	return value
 }
 
-// Each replica has another record that is damaged on its device and intact in its page cache.
+// Three of four replicas have a record that is damaged on their devices and intact in their page caches. They are those that stay.
 func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 	t.Parallel()
 	for name, isFlushed := range map[string]bool{"log": false, "table": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			nodeIDs := []uint32{1, 2, 3}
 			devices := []loopDevice{mountLoopDevice(t), mountLoopDevice(t), mountLoopDevice(t)}
-			options := devcluster.Options{NodeCount: len(nodeIDs), ShardCount: 1, ServerArguments: []string{"--log-segment-size", "64KiB"}}
+			options := devcluster.Options{NodeCount: 4, ReplicaCount: 4, ShardCount: 1, ServerArguments: []string{"--log-segment-size", "64KiB"}}
 			if isFlushed {
 				options.ServerArguments = flushingArguments
 			}
 			c := &testCluster{Cluster: clustertest.Start(t, options), t: t}
+			nodeIDs := c.predictPlacement(1, 3)
 			c.applyToNodes(c.Terminate, nodeIDs...)
 			for index, device := range devices {
 				directory, movedDirectory := c.GetDataDirectory(nodeIDs[index]), filepath.Join(device.mountPath, "data")
@@ -119,15 +121,12 @@ func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 			c.applyToNodes(c.Restart, nodeIDs...)
 			c.WaitHealthy()
 
-			var values [][]byte
-			for index := range devices {
-				values = append(values, c.putRandomValue(fmt.Sprint("key", index), 16<<10))
-			}
+			value := c.putRandomValue("key", 16<<10)
 			// This value closes the log segment, because a start corrects a flipped bit in the open one.
 			c.putRandomValue("filler", 64<<10)
 			c.putValue("last", "value")
-			c.waitForStaleValue(1, "last", "value")
-			lastIndex := c.waitForStatus(1, isActive).Replicas[1].AppliedIndex
+			c.waitForStaleValue(nodeIDs[0], "last", "value")
+			lastIndex := c.waitForStatus(nodeIDs[0], isActive).Replicas[1].AppliedIndex
 			for _, nodeID := range nodeIDs {
 				c.waitForStatus(nodeID, func(status *nodev1.NodeStatus) bool {
 					needsFlush := isFlushed && status.Replicas[1].FlushedIndex < lastIndex
@@ -137,30 +136,39 @@ func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 					return !needsFlush && status.Replicas[1].AppliedIndex >= lastIndex
 				})
 			}
-			for index, device := range devices {
-				device.damageValue(t, values[index])
+			for _, device := range devices {
+				device.damageValue(t, value)
 			}
 
-			c.RequireSuccess("set-replicas", "1")
-			reduced := c.WaitUntil("one replica", func(status *cluster.Status) bool { return status.Healthy && len(status.Shards[1].Placement) == 1 })
+			c.RequireSuccess("set-replicas", "3")
+			reduced := c.WaitUntil("three replicas", func(status *cluster.Status) bool { return status.Healthy && len(status.Shards[1].Placement) == 3 })
+			require.ElementsMatch(t, nodeIDs, reduced.Shards[1].Placement)
 			c.applyToNodes(c.Terminate, nodeIDs...)
 			for _, device := range devices {
 				device.visitFiles(t, func(file *os.File) { require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)) })
 			}
 			c.applyToNodes(c.Restart, nodeIDs...)
 			store := c.NewClient()
-			for index, value := range values {
-				devtest.WaitUntil(t, fmt.Sprint("a read of key", index), func() bool {
-					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-					defer cancel()
-					record, err := store.Get(ctx, fmt.Sprint("key", index))
-					for _, replica := range c.waitForStatus(reduced.Shards[1].Placement[0], isActive).Replicas {
-						require.Empty(t, replica.Damage)
-					}
-					require.True(t, err != nil || bytes.Equal(value, record.Value), "the value of key%d differs", index)
-					return err == nil
-				})
-			}
+			devtest.WaitUntil(t, "a read of the key", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				record, err := store.Get(ctx, "key")
+				require.True(t, slices.ContainsFunc(nodeIDs, func(nodeID uint32) bool {
+					return !slices.ContainsFunc(c.waitForStatus(nodeID, isActive).Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.Damage != "" })
+				}), "every replica is damaged")
+				require.True(t, err != nil || bytes.Equal(value, record.Value), "the value differs")
+				return err == nil
+			})
 		})
 	}
+}
+
+// predictPlacement returns the nodes of a shard after "set-replicas" with replicaCount.
+func (c *testCluster) predictPlacement(shard, replicaCount uint32) []uint32 {
+	connections := cluster.NewConnections(c.GetDialer().Dial)
+	defer connections.Close()
+	topology, err := cluster.FetchTopology(devtest.NewContext(c.t), connections, c.Endpoints)
+	require.NoError(c.t, err)
+	topology.ReplicaCount = replicaCount
+	return placement.Rebalance(topology)[shard].NodeIds
 }

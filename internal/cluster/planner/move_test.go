@@ -64,12 +64,12 @@ func TestPlanner_RepairsAWipedNodeWhileAMoveIsStuck(t *testing.T) {
 }
 
 func TestPlanner_RemovesTheSurplusVotersThatAreDownFirst(t *testing.T) {
-	m := newModel(t, 5, 8, 5)
+	m := newModel(t, 7, 8, 7)
 	planner := m.startPlanner()
 	m.editNodes(func(topology *nodev1.Topology) {
-		topology.ReplicaCount = 2
+		topology.ReplicaCount = 3
 		// These come last in each membership.
-		for _, nodeID := range topology.Shards[1].NodeIds[3:] {
+		for _, nodeID := range topology.Shards[1].NodeIds[4:] {
 			m.nodes[nodeID].isDown, FindNode(topology, nodeID).State = true, nodev1.NodeDescriptor_STATE_DRAINING
 		}
 	})

@@ -18,9 +18,11 @@ const publishDelayPerNode = 20 * time.Millisecond
 func Retarget(plan *adminv1.Plan) {
 	plan.Targets = make(map[uint32]*nodev1.Placement)
 	var targets []*nodev1.Placement
-	if plan.IsRestoringCopysets {
+	switch {
+	case plan.Topology.HasFixedMembers():
+	case plan.IsRestoringCopysets:
 		targets = placement.RestoreCopysets(plan.Topology, plan.OriginalCopysets)
-	} else {
+	default:
 		targets = placement.Rebalance(plan.Topology)
 	}
 	for id, target := range targets {

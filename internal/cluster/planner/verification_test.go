@@ -10,10 +10,10 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// reduceReplicaCount lowers the count to 2, and fails each VerifyShard that passesChecksum refuses.
+// reduceReplicaCount lowers the count to 3, and fails each VerifyShard that passesChecksum refuses.
 func (m *model) reduceReplicaCount(passesChecksum func(Action) bool) {
 	planner := m.startPlanner()
-	m.editNodes(func(topology *nodev1.Topology) { topology.ReplicaCount = 2 })
+	m.editNodes(func(topology *nodev1.Topology) { topology.ReplicaCount = 3 })
 	for range 40 {
 		m.now = m.now.Add(time.Second)
 		m.advanceShards()
@@ -26,11 +26,11 @@ func (m *model) reduceReplicaCount(passesChecksum func(Action) bool) {
 }
 
 func TestPlanner_ReducesTheOtherShardsWhileOneChecksumFails(t *testing.T) {
-	m := newModel(t, 3, 8, 3)
+	m := newModel(t, 4, 8, 4)
 	m.reduceReplicaCount(func(action Action) bool { return action.ShardID != 1 })
-	require.Len(t, m.plan.Topology.Shards[1].NodeIds, 3)
+	require.Len(t, m.plan.Topology.Shards[1].NodeIds, 4)
 	for _, shard := range m.plan.Topology.Shards[2:] {
-		require.Len(t, shard.NodeIds, 2)
+		require.Len(t, shard.NodeIds, 3)
 	}
 }
 

@@ -57,24 +57,30 @@ func TestCallLeader_FindsALeaderOutsideThePlacement(t *testing.T) {
 
 func TestCallLeader_AsksTheEndpointsWhenAllKnownNodesHaveLeft(t *testing.T) {
 	options := newOptions()
-	options.nodeCount, options.replicaCount = 2, 1
+	options.nodeCount, options.replicaCount = 6, 3
 	runBubble(t, options, func(s *simulation) {
 		s.startNodes()
 		s.mayHaveDrains.Store(true)
-		previous, next := s.nodes[0], s.nodes[1]
-		_, err := cluster.Initialize(s.ctx, cluster.InitOptions{Addresses: s.getEndpoints()[:1], ShardCount: options.shardCount, ReplicaCount: 1, Dial: s.adminDialer.Dial})
+		previous, next := s.nodes[:3], s.nodes[3:]
+		_, err := cluster.Initialize(s.ctx, cluster.InitOptions{Addresses: s.getEndpoints()[:3], ShardCount: options.shardCount, ReplicaCount: 3, Dial: s.adminDialer.Dial})
 		require.NoError(s.t, err)
-		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous.requireStatus().ClusterId, nil)
+		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous[0].requireStatus().ClusterId, nil)
 		require.NoError(s.t, err)
 		defer exporter.Close()
 		operator := cluster.NewClient(cluster.NewConnections(s.adminDialer.Dial), exporter.GetTopology())
 		defer operator.Close()
 		ctx := s.newAdminContext()
-		require.NoError(s.t, addKnownNode(ctx, operator, next))
+		for _, machine := range next {
+			require.NoError(s.t, addKnownNode(ctx, operator, machine))
+		}
 		require.NoError(s.t, operator.WaitForMoves(ctx, func(cluster.Progress) {}))
-		require.NoError(s.t, callWithNode(ctx, operator, previous, adminv1.AdminClient.DrainNodes))
+		for _, machine := range previous {
+			require.NoError(s.t, callWithNode(ctx, operator, machine, adminv1.AdminClient.DrainNodes))
+		}
 		require.NoError(s.t, operator.WaitForMoves(ctx, func(cluster.Progress) {}))
-		previous.stopProcess()
+		for _, machine := range previous {
+			machine.stopProcess()
+		}
 		require.NoError(s.t, s.backUpWithTimeout(exporter, 10*time.Second))
 		s.startNodes()
 		s.startWorkload()

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,73 +35,4 @@ func TestRecover_KeepsALostStoreUntilItsShardsHaveReadEveryRecord(t *testing.T) 
 		lost[0].waitUntilRebuilt(storeIDs[1])
 		s.requireRecords(records)
 	})
-}
-
-// Each replica has another unread flipped bit, so the one that stays needs a repair first.
-func TestSetReplicaCount_RepairsTheRemainingReplicaBeforeItRemovesTheOthers(t *testing.T) {
-	options := newDamageOptions().keepMarkers()
-	options.nodeCount, options.replicaCount = 3, 3
-	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
-		records := s.storeRecords(testedShard)
-		s.stopWorkload()
-		for index, machine := range s.nodes {
-			machine.restartWithFlippedBits(records[3*index+3])
-		}
-		s.setReplicaCount(1)
-		time.Sleep(unmountedDuration)
-		require.Len(s.t, s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[testedShard].NodeIds, 1)
-		s.requireRecords(records)
-		s.setReplicaCount(3)
-	})
-}
-
-// Each running replica has another flipped bit, in a record that it reads from a memtable or from the block cache.
-func TestSetReplicaCount_FindsDamageThatOnlyARestartReads(t *testing.T) {
-	for name, damageRecords := range map[string]func(*simulation) []storedRecord{
-		"log": func(s *simulation) []storedRecord {
-			records := s.storeLogRecords(slices.Repeat([]uint32{testedShard}, len(s.nodes)))
-			for index, machine := range s.nodes {
-				machine.flipBitInValue(isLogFile, records[index].value)
-			}
-			s.setReplicaCount(1)
-			time.Sleep(unmountedDuration)
-			require.Len(s.t, s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[testedShard].NodeIds, 3, "before a flush")
-			for _, machine := range s.nodes {
-				machine.heldShard.Store(noShard)
-			}
-			return records
-		},
-		"table": func(s *simulation) (records []storedRecord) {
-			for index := range s.nodes {
-				records = append(records, s.putRecord(testedShard, index))
-			}
-			for index := range 4 * int(s.options.replayBudget) / storedValueSize {
-				s.putRecord(testedShard%uint32(s.options.shardCount)+1, index%2)
-			}
-			s.waitUntilFlushed(testedShard)
-			time.Sleep(unmountedDuration)
-			s.scrubUntilRepaired()
-			for index, machine := range s.nodes {
-				machine.flipBitInValue(isTableFile, records[index].value)
-			}
-			s.setReplicaCount(1)
-			return records
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			options := newDamageOptions().keepMarkers()
-			options.nodeCount, options.replicaCount = 3, 3
-			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
-				s.stopWorkload()
-				records := damageRecords(s)
-				time.Sleep(unmountedDuration)
-				require.Len(s.t, s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[testedShard].NodeIds, 1)
-				for _, machine := range s.nodes {
-					machine.restartWithFlippedBits()
-				}
-				s.requireRecords(records)
-				s.setReplicaCount(3)
-			})
-		})
-	}
 }

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,7 +16,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -46,13 +43,6 @@ func runRecovery(ctx context.Context, admin *cluster.Client, lost []*simNode) er
 	}
 	_, err := backup.Recover(ctx, admin, options, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
 	return err
-}
-
-func (s *simulation) setReplicaCount(replicaCount uint32) {
-	s.loweredReplicaCount.Store(min(replicaCount, cmp.Or(s.loweredReplicaCount.Load(), replicaCount)))
-	require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-		return admin.SetReplicaCount(ctx, &adminv1.SetReplicaCountRequest{ReplicaCount: replicaCount})
-	}))
 }
 
 // startDelayedRecovery returns once a recovery waits to call method on any of recipients. finish ends the delay.
@@ -234,57 +224,6 @@ func TestRecover_BecomesWritableOnSpareNodesWithoutAnOperator(t *testing.T) {
 		require.NoError(s.t, s.recoverShards(admin, lost...))
 		s.applyOnAny(newPut(s.getKey(testedShard, "key"), "value"), s.getOtherNodes(lost...)...)
 		s.startNodes()
-	})
-}
-
-func TestSetReplicaCount_MovesShardsUnderLoad(t *testing.T) {
-	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
-		admin := s.requireAdminClient(s.adminDialer.Dial)
-		for _, replicaCount := range []int{2, 5} {
-			s.setReplicaCount(uint32(replicaCount))
-			require.NoError(s.t, admin.WaitForMoves(s.newAdminContext(), func(cluster.Progress) {}))
-			for _, report := range admin.TakeSurvey(s.ctx).Shards[1:] {
-				require.Len(s.t, report.Membership.Members, replicaCount)
-				require.Len(s.t, report.Replicas, replicaCount)
-			}
-		}
-	})
-}
-
-func TestSetReplicaCount_RoutesNoShardToNodesThatAreDown(t *testing.T) {
-	options := newOptions()
-	options.shardCount = 10
-	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
-		s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...)
-		time.Sleep(5 * time.Second)
-		s.setReplicaCount(1)
-		time.Sleep(5 * time.Second)
-		for shard, placement := range s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards {
-			require.Less(s.t, slices.Min(placement.NodeIds), s.nodes[3].id, "shard %d", shard)
-		}
-		s.waitUntil(recoveryTimeout, "a write to every shard", s.writeToAllShards)
-		s.setReplicaCount(5)
-	})
-}
-
-// With its outdated replica count, a leader would leave placeholders that keep the quorum at three.
-func TestSetReplicaCount_LeavesNoPlaceholderAtALeaderWithAnOldTopology(t *testing.T) {
-	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
-		leader.stallDisk(3*time.Second, func(path string) bool { return strings.Contains(path, "topology") })
-		s.setReplicaCount(3)
-		s.waitUntil(recoveryTimeout, "three members in every data shard", func() (err error) {
-			for _, machine := range s.nodes {
-				for _, replica := range machine.requireStatus().Replicas {
-					members := replica.Membership.Members
-					require.False(s.t, slices.ContainsFunc(members, (*nodev1.Member).IsPlaceholder), "%v", replica)
-					if replica.ShardId != keyspace.MetadataShard && len(members) != 3 {
-						err = fmt.Errorf("%s has %v", machine.host, replica)
-					}
-				}
-			}
-			return err
-		})
-		s.setReplicaCount(5)
 	})
 }
 

@@ -1,30 +1,92 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-func TestReplicaCount_ThatRisesDuringAReductionToOneIsReached(t *testing.T) {
-	for _, memberCount := range []int{3, 2, 1} {
+func (s *simulation) setReplicaCount(replicaCount uint32) {
+	s.loweredReplicaCount.Store(min(replicaCount, cmp.Or(s.loweredReplicaCount.Load(), replicaCount)))
+	require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.SetReplicaCount(ctx, &adminv1.SetReplicaCountRequest{ReplicaCount: replicaCount})
+	}))
+}
+
+func TestSetReplicaCount_MovesShardsUnderLoad(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		for _, replicaCount := range []int{3, 5} {
+			s.setReplicaCount(uint32(replicaCount))
+			require.NoError(s.t, admin.WaitForMoves(s.newAdminContext(), func(cluster.Progress) {}))
+			for _, report := range admin.TakeSurvey(s.ctx).Shards[1:] {
+				require.Len(s.t, report.Membership.Members, replicaCount)
+				require.Len(s.t, report.Replicas, replicaCount)
+			}
+		}
+	})
+}
+
+func TestSetReplicaCount_RoutesNoShardToNodesThatAreDown(t *testing.T) {
+	options := newOptions()
+	options.shardCount = 10
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[3:]...)
+		time.Sleep(5 * time.Second)
+		s.setReplicaCount(3)
+		time.Sleep(5 * time.Second)
+		for shard, placement := range s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards {
+			runningIDs := slices.DeleteFunc(slices.Clone(placement.NodeIds), func(nodeID uint32) bool { return nodeID >= s.nodes[3].id })
+			require.Greater(s.t, 2*len(runningIDs), len(placement.NodeIds), "shard %d", shard)
+		}
+		s.waitUntil(recoveryTimeout, "a write to every shard", s.writeToAllShards)
+		s.setReplicaCount(5)
+	})
+}
+
+// With its outdated replica count, a leader would leave placeholders that keep the quorum at three.
+func TestSetReplicaCount_LeavesNoPlaceholderAtALeaderWithAnOldTopology(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
+		leader.stallDisk(3*time.Second, func(path string) bool { return strings.Contains(path, "topology") })
+		s.setReplicaCount(3)
+		s.waitUntil(recoveryTimeout, "three members in every data shard", func() (err error) {
+			for _, machine := range s.nodes {
+				for _, replica := range machine.requireStatus().Replicas {
+					members := replica.Membership.Members
+					require.False(s.t, slices.ContainsFunc(members, (*nodev1.Member).IsPlaceholder), "%v", replica)
+					if replica.ShardId != keyspace.MetadataShard && len(members) != 3 {
+						err = fmt.Errorf("%s has %v", machine.host, replica)
+					}
+				}
+			}
+			return err
+		})
+		s.setReplicaCount(5)
+	})
+}
+
+func TestReplicaCount_ThatRisesDuringAReductionIsReached(t *testing.T) {
+	for _, memberCount := range []int{5, 4, 3} {
 		t.Run(fmt.Sprint(memberCount, "_members"), func(t *testing.T) {
 			options := newOptions()
-			options.nodeCount, options.replicaCount = 3, 3
 			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
 				random := rand.New(rand.NewPCG(options.seed, uint64(memberCount)))
 				controller := s.waitUntilBalanced().leaders[keyspace.MetadataShard]
-				s.setReplicaCount(1)
+				s.setReplicaCount(3)
 				for index, startTime := 0, time.Now(); ; index++ {
 					require.Less(s.t, time.Since(startTime), recoveryTimeout, "time until the shard has %d members", memberCount)
 					if replica := findReplica(s.nodes[index%len(s.nodes)].requireStatus(), testedShard); replica != nil && len(replica.Membership.Members) <= memberCount {
@@ -33,13 +95,13 @@ func TestReplicaCount_ThatRisesDuringAReductionToOneIsReached(t *testing.T) {
 				}
 				// The stall keeps a removal in flight, and a new controller starts from the memberships of the nodes that answer.
 				pickOne(random, s.getOtherNodes(controller)...).stallDisk(drawDuration(random, 2*time.Second), isAnyFile)
-				s.setReplicaCount(3)
+				s.setReplicaCount(5)
 				if random.IntN(2) == 0 {
 					pickOne(random, s.nodes...).crashProcess(simdisk.ProcessCrash)
 				}
 				time.Sleep(3 * time.Second)
 				s.startNodes()
-				s.waitForVoters(controller, 3)
+				s.waitForVoters(controller, 5)
 			})
 		})
 	}
@@ -91,7 +153,7 @@ func TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites(t *testing.T) {
 				require.NoError(s.t, s.writeToAllShards())
 				require.Len(s.t, findReplica(leader.requireStatus(), testedShard).Membership.Members, test.expectedVoterCount)
 				if test.expectedVoterCount == 5 {
-					// The controller of an earlier release relies on the leader's refusal.
+					// The leader refuses the removal too.
 					require.ErrorContains(s.t, leader.removeReplica(testedShard, leaving[0]), "would not be a majority")
 				}
 				s.healAll()

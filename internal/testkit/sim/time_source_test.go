@@ -23,7 +23,6 @@ func TestClockStep_ExpiresNothingWhicheverNodeKeepsRunning(t *testing.T) {
 		for _, running := range others {
 			s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(running)...)
 			leader.startProcess()
-			leader.trustOnlyVoter()
 			require.Equal(s.t, "token", string(s.applyOnAny(newGet(tokenKey, linearizable), leader).Results[0].Value), "%s keeps running", running.host)
 			s.startNodes()
 			s.waitUntilHealthy()

@@ -36,6 +36,14 @@ func (x *Membership) HasWriteQuorum(replicaCount int) bool {
 	return x.countVoters()/2 >= replicaCount/2
 }
 
+// MinReplicaCount is the lowest replica count with which a cluster changes its members.
+const MinReplicaCount = 3
+
+// HasFixedMembers reports whether the cluster adds no node and starts no move. An only voter has no peer that could
+// tell it that its disk is old, so no membership may succeed its own. Two voters lose their majority with either one.
+// Moves that an earlier release has accepted still end.
+func (x *Topology) HasFixedMembers() bool { return x.GetReplicaCount() < MinReplicaCount }
+
 // GetEffectiveReplicaCount returns the replica count of which a majority must store a data
 // shard's writes. A lower count applies at once, and a higher one when the shard has been moved.
 func (x *Topology) GetEffectiveReplicaCount(shardID uint32) int {
