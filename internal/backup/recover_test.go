@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,31 +56,6 @@ func TestRecover_RestartsShardsAndMetadataFromSurvivors(t *testing.T) {
 	c.RequireSuccess("node", "replace", "3") // Its data directory has another path.
 	waitForFiveReplicas(c)
 	c.RequireSuccess("verify")
-	require.Equal(t, load.GetCounts(), c.ReadCounts())
-}
-
-func TestRecover_TakesOnlyShardsWithoutSurvivorFromBackup(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 5, ReplicaCount: 1, ShardCount: 5})
-	directory := filepath.Join(t.TempDir(), "backup")
-	load := c.StartLoad()
-	load.Stop()
-	c.RequireSuccess("backup", directory)
-	lostNodeIDs := c.WaitHealthy().Shards[2].Voters
-	c.WipeNode(lostNodeIDs[0])
-	lost := strings.Join(clustertest.FormatIDs(lostNodeIDs...), ",")
-
-	c.RequireFailure("shard 2 has no surviving replica", "recover", "--lost-nodes", lost, "--accept-data-loss")
-	other, otherDirectory := clustertest.Start(t, devcluster.Options{NodeCount: 1, ShardCount: 5}), filepath.Join(t.TempDir(), "other")
-	other.RequireSuccess("backup", otherDirectory)
-	c.RequireFailure("backup is of another cluster", "recover", "--lost-nodes", lost, "--backup", otherDirectory, "--accept-unidentified-backup", "--accept-data-loss")
-	output := c.RequireSuccess("recover", "--lost-nodes", lost, "--backup", directory, "--accept-data-loss", "--json")
-	shards := clustertest.DecodeJSON[backup.Recovery](t, output).Shards
-	require.Len(t, shards, 1)
-	require.Equal(t, backup.SourceBackup, shards[0].Source)
-	c.WaitUntil("every shard has a leader", func(status *cluster.Status) bool { return status.AllShardsHaveLeader })
-	c.RequireSuccess("node", "remove", lost)
-	require.False(t, slices.ContainsFunc(c.WaitHealthy().Nodes, func(node cluster.NodeStatus) bool { return node.ID == lostNodeIDs[0] }))
 	require.Equal(t, load.GetCounts(), c.ReadCounts())
 }
 

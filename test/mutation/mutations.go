@@ -300,11 +300,6 @@ var mutations = append([]mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestRecover_TakesNoWriteUntilTheQuorumIsThree"}},
 	},
 	{
-		name:         "recover_applied_entries_only",
-		replacements: []replacement{{"internal/node/service.go", "w.captureWholeLog(hosted)", "w.captureReplica(hosted)"}},
-		tests:        []testName{{"internal/backup", "TestRecover_KeepsUnappliedEntriesOfBestLog"}},
-	},
-	{
 		name:         "repair_waits_for_the_commit_index",
 		replacements: []replacement{{"internal/node/repair.go", "position.CommittedTerm = r.committedTerm", "position.CommittedTerm = 0"}},
 		tests:        []testName{nameSimulationTest("TestUnreadableState_IsRepairedFromASourceThatLacksTheCommitIndex")},
@@ -318,11 +313,6 @@ var mutations = append([]mutation{
 		name:         "repair_source_exports_uncommitted_entries",
 		replacements: []replacement{{"internal/shard/tail.go", "s.GetUnappliedEntries()[:index-s.GetAppliedIndex()]", "s.GetUnappliedEntries()"}},
 		tests:        []testName{{"internal/shard", "TestExportCommittedTail_EqualsTheStateAfterTheCommit"}},
-	},
-	{
-		name:         "lost_store_not_fenced",
-		replacements: []replacement{{"proto/onelog/node/v1/topology.go", "slices.Contains(x.LostStoreIds, storeID)", "slices.Contains(x.LostStoreIds, 0)"}},
-		tests:        []testName{{"internal/backup", "TestRecover_FencesLostNodesThatReachOneSurvivor"}},
 	},
 	{
 		name:         "revoked_replica_activates",

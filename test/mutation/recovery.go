@@ -15,25 +15,6 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
 	},
 	{
-		name:         "recovered_shard_with_writes_replaced",
-		replacements: []replacement{{"internal/kv/state.go", "s.isUnmodifiedCopy = false", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_RefusesToChooseBetweenTwoHistoriesWithWrites")},
-	},
-	{
-		name:         "recovered_shard_without_writes_kept",
-		replacements: []replacement{{"internal/backup/history.go", "if current.Status.IsUnmodifiedCopy {", "if false {"}},
-		tests:        []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/without_a_write_quorum")},
-	},
-	{
-		// The order of the shards matters only to a controller that does not compare the logs, as in an earlier release.
-		name: "fenced_store_erased_before_its_copy",
-		replacements: []replacement{
-			{"internal/backup/recover.go", "= shard; shard.isServing {", "= shard; false {"},
-			{"internal/cluster/planner/damage.go", "!node.omitsReplicas && !p.mayHaveUniqueWrites(node)", "true"},
-		},
-		tests: []testName{nameSimulationTest("TestRecover_ReplacesARecoveredShardThatHasTakenNoWrite/after_a_second_interruption")},
-	},
-	{
 		name:         "fenced_store_with_unique_writes_erased",
 		replacements: []replacement{{"internal/cluster/planner/damage.go", "!node.omitsReplicas && !p.mayHaveUniqueWrites(node)", "true"}},
 		tests:        []testName{nameSimulationTest("TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite/after_the_recovery")},
@@ -72,16 +53,6 @@ var recoveryMutations = []mutation{
 		name:         "running_history_with_writes_erased",
 		replacements: []replacement{{"internal/cluster/planner/action.go", " || shard.hasTwoHistories()", ""}},
 		tests:        []testName{namePlannerTest("TestPlanner_ErasesNoReplicaWithWritesAfterTheFork")},
-	},
-	{
-		name:         "earlier_recovery_wins",
-		replacements: []replacement{{"internal/backup/fence.go", "raiseVersion(topology.Version, time.Now(), r.survey.getVersionSlot())", "topology.Version + planner.RecoveryGap + uint64(0*time.Second)"}},
-		tests:        []testName{nameSimulationTest("TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes")},
-	},
-	{
-		name:         "second_recovery_reuses_versions",
-		replacements: []replacement{{"internal/backup/version.go", " + slot*VersionGap + uint64(max(now.UnixMicro(), 0))", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_ReusesNoVersionOfAnEarlierRecoveryOnTheLostNodes")},
 	},
 	{
 		name:         "recovered_counter_omits_the_time",

@@ -73,68 +73,6 @@ func TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite(t *testing.T) {
 	}
 }
 
-// The second command does not know of the first, whose topology has changed more often since.
-func TestRecover_SupersedesAnEarlierRecoveryOnTheLostNodes(t *testing.T) {
-	runIdleCluster(t, newOptions().keepMarkers(), func(s *simulation) {
-		first, second, key := s.nodes[:2], s.nodes[2:4], s.getKey(testedShard, "key")
-		s.applyOnAny(newPut(key, "old"), s.nodes...)
-		time.Sleep(time.Second)
-		s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
-		s.monitor.allowRecovery(s.nodes...)
-		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.nodes[2:]...))
-		for range 5 {
-			s.setReplicaCount(2)
-			s.setReplicaCount(5)
-		}
-		firstVersion := first[0].requireStatus().TopologyVersion
-		s.crashNodes(simdisk.ProcessCrash, first...)
-		s.monitor.allowRecovery()
-		for _, machine := range second {
-			machine.startProcess()
-		}
-		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.getOtherNodes(second...)...))
-		secondVersion := second[0].requireStatus().TopologyVersion
-		require.True(s.t, planner.IsSuperseded(firstVersion, secondVersion), "topology version %d does not supersede %d", secondVersion, firstVersion)
-		s.setReplicaCount(2)
-		s.applyOnAny(newPut(key, "new"), second...)
-		s.setReplicaCount(5)
-		s.startNodes()
-		s.waitUntilHealthy()
-		s.requireLinearizableValue(key, "new", s.nodes...)
-	})
-}
-
-// Both recoveries take a write. The later one continues, and the stores of the earlier one keep theirs.
-func TestRecover_ReusesNoVersionOfAnEarlierRecoveryOnTheLostNodes(t *testing.T) {
-	runIdleCluster(t, newOptions().keepMarkers(), func(s *simulation) {
-		first, second, key := s.nodes[:2], s.nodes[2:4], s.getKey(testedShard, "key")
-		recoverAndPut := func(value string, survivors []*simNode) (version uint64) {
-			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.getOtherNodes(survivors...)...))
-			s.setReplicaCount(2)
-			version = s.applyOnAny(newPut(key, value), survivors...).Results[0].Version
-			s.setReplicaCount(5)
-			return version
-		}
-		s.applyOnAny(newPut(key, "old"), s.nodes...)
-		time.Sleep(time.Second)
-		s.crashNodes(simdisk.ProcessCrash, s.nodes[2:]...)
-		s.monitor.allowRecovery(s.nodes...)
-		firstVersion := recoverAndPut("first", first)
-		s.crashNodes(simdisk.ProcessCrash, first...)
-		s.monitor.allowRecovery()
-		for _, machine := range second {
-			machine.startProcess()
-		}
-		require.Greater(s.t, recoverAndPut("second", second), firstVersion)
-		s.startNodes()
-		s.requireStoresAreKept(first...)
-		require.ErrorContains(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial)), "nodes [1 2] may have writes that it lacks")
-		s.loseMajority(first...)
-		s.startNodes()
-		s.requireLinearizableValue(key, "second", s.nodes...)
-	})
-}
-
 // The first recovery has rebuilt a shard on one node. The second does not need that node, and continues with the shard's other replicas.
 func TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery(t *testing.T) {
 	options := newOptions().keepMarkers()

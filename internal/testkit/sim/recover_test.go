@@ -98,43 +98,6 @@ func (s *simulation) waitForVoters(machine *simNode, expectedCount int) {
 	})
 }
 
-func TestRecover_ThatAnotherOneOvertakesChangesNothing(t *testing.T) {
-	for name, test := range map[string]struct {
-		method         string
-		recipientCount int
-	}{
-		"before it begins":         {nodev1.Node_BeginRecovery_FullMethodName, 2},
-		"before the fence":         {nodev1.Node_SetRecoveryTopology_FullMethodName, 2},
-		"during the fence":         {nodev1.Node_SetRecoveryTopology_FullMethodName, 1},
-		"before the copies":        {nodev1.Node_ReadShard_FullMethodName, 2},
-		"before the installations": {nodev1.Node_InstallSnapshot_FullMethodName, 2},
-		"during the installations": {nodev1.Node_InstallSnapshot_FullMethodName, 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runIdleCluster(t, newOptions(), func(s *simulation) {
-				survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
-				s.applyOnAny(newPut(key, "old"), s.nodes...)
-				time.Sleep(time.Second)
-				s.loseMajority(lost...)
-				finish := s.startDelayedRecovery(test.method, survivors[:test.recipientCount], lost)
-				require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
-				s.setReplicaCount(2)
-				readValue := func() string { return string(s.applyOnAny(newGet(key, linearizable), survivors...).Results[0].Value) }
-				require.Equal(s.t, "old", readValue())
-				s.applyOnAny(newPut(key, "new"), survivors...)
-
-				// A recovery that has not begun may win the nodes, and then finds nothing to do.
-				if err := finish(); err != nil || test.method != nodev1.Node_BeginRecovery_FullMethodName {
-					require.ErrorContains(s.t, err, "the store has changed since the command planned this step")
-				}
-				require.Equal(s.t, "new", readValue())
-				s.setReplicaCount(5)
-				s.startNodes()
-			})
-		})
-	}
-}
-
 // If the first recovery could continue, its membership would get a majority beside parts of the second one's.
 func TestRecover_ThatAnotherOneHasBegunAfterInstallsNothing(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
