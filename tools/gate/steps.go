@@ -118,7 +118,12 @@ func (p *planner) planExternalTests() error {
 }
 
 func (p *planner) planMutations() error {
-	p.addJob(buildClass, "all", "go", "run", "./test/mutation")
+	directory := filepath.Join(p.workDirectory, p.step)
+	driver := filepath.Join(directory, "driver")
+	build := p.addPrerequisite(toolClass, "driver", "go", "build", "-o", driver, "./test/mutation")
+	prepare := p.addPrerequisite(buildClass, "prepare", driver, "-prepare", directory)
+	prepare.prerequisites = []*job{build}
+	p.planListedChecks(prepare, mutationClass, driver, "-prepared", directory)
 	return nil
 }
 
