@@ -106,11 +106,13 @@ func (p *planner) planToolChecks() error {
 	return nil
 }
 
-// planExternalTests adds the tests that need a browser, Python, Node or the Git history.
+// planExternalTests adds the tests that need a browser, Python, Node or the Git history, and the type check of the JavaScript files.
 func (p *planner) planExternalTests() error {
 	python := p.addPrerequisite(toolClass, "generate-python", "examples/python/generate.sh")
 	node := p.addPrerequisite(toolClass, "generate-node", "sh", "-c", "npm ci --ignore-scripts && npm run generate")
-	node.directory = "examples/node"
+	typeCheck := p.addJob(toolClass, "tsc", "sh", "-c", "npx --no -- tsc --allowJs --checkJs --noEmit --skipLibCheck --module nodenext --target es2022 "+
+		"*.js ../../internal/server/statuspage/assets/*.js")
+	node.directory, typeCheck.directory, typeCheck.prerequisites = "examples/node", "examples/node", []*job{node}
 	return p.planSuite(suite{
 		packagePatterns: []string{"./examples", "./test/monitoring", "./test/compatibility"},
 		namePattern:     "^TestExternal", tags: "external", prerequisites: []*job{python, node},
