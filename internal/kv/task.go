@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
@@ -153,6 +154,17 @@ func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
 		t.lookups[index] = lookup{status: lookupFetched, hasValue: len(record) == storedSize, record: record}
 	}
 	return nil
+}
+
+// DescribeReadError returns the message for the task's own caller after a failed scan or FetchRecords. It names
+// the key of the operation whose lookup has failed, so it is not for the log output.
+func (t *Task) DescribeReadError(err error) string {
+	// FetchRecords reads in order, and stops at an error.
+	index := slices.IndexFunc(t.lookups, func(pending lookup) bool { return pending.status == lookupRequested })
+	if index < 0 || index >= len(t.Request.Operations) {
+		return err.Error()
+	}
+	return fmt.Sprintf("key %.128q: %v", t.Request.Operations[index].Key, err)
 }
 
 // Scratch is reusable memory for evaluation. The shards of one worker share it.

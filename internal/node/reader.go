@@ -26,7 +26,7 @@ const (
 type readItem struct {
 	replica *shard.Shard
 	task    *shard.Task
-	// err is the damage that only this task's lookups have met.
+	// err is the error of this task's own lookups.
 	err error
 }
 
@@ -35,7 +35,8 @@ type readJob struct {
 	worker *worker
 	items  []readItem
 	view   *engine.View
-	err    error
+	// err is the error of a scan, or the reason why no lookup of the batch has run.
+	err error
 }
 
 func (j *readJob) closeView() {
@@ -88,7 +89,9 @@ func (s *store) runReader(index int) {
 			return
 		case job := <-s.readJobs:
 			startTime := time.Now()
-			job.err = s.checkReadError(s.fetchRecords(index, job.items, keyBuffer))
+			for items := job.items; len(items) > 0; {
+				items = s.fetchRecords(index, items, keyBuffer)
+			}
 			s.health.endRead(index)
 			s.readerBusyTime.Add(int64(time.Since(startTime)))
 			s.fetchCount.Add(int64(len(job.items)))
@@ -132,24 +135,26 @@ func (s *store) abortScans() {
 	}
 }
 
-func (s *store) fetchRecords(readerIndex int, items []readItem, keyBuffer []byte) error {
+// fetchRecords runs the lookups of items on one engine reader, until a task fails. It returns the items after
+// that task, which need a new reader because this one may keep the error.
+func (s *store) fetchRecords(readerIndex int, items []readItem, keyBuffer []byte) (remaining []readItem) {
 	reader, err := s.engine.NewReader()
 	if err != nil {
-		return err
+		items[0].err = s.checkReadError(err)
+		return items[1:]
 	}
+	// Close can only repeat the error of a lookup.
+	defer func() { _ = s.checkReadError(reader.Close()) }()
 	now := s.transport.GetElapsedMilli()
 	for index, item := range items {
 		if item.task.IsAbandoned(now) {
 			continue
 		}
 		s.health.beginRead(readerIndex)
-		if err = item.task.FetchRecords(reader, keyBuffer); errors.Is(err, engine.ErrDamaged) {
-			// The reader keeps the error, so the other tasks get a new one.
-			items[index].err, _ = err, reader.Close()
-			return s.fetchRecords(readerIndex, items[index+1:], keyBuffer)
-		} else if err != nil {
-			break
+		items[index].err = s.checkReadError(item.task.FetchRecords(reader, keyBuffer))
+		if items[index].err != nil {
+			return items[index+1:]
 		}
 	}
-	return errors.Join(err, reader.Close())
+	return nil
 }

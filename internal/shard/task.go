@@ -361,7 +361,7 @@ func (s *Shard) ResumeTask(task *Task, err error) {
 	task.Trace.enterStage(StageQueue)
 	switch {
 	case err != nil:
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonReadFailed, fmt.Sprintf("read shard %d: %v", s.GetShard(), err)))
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonReadFailed, fmt.Sprintf("read shard %d: %s", s.GetShard(), task.DescribeReadError(err))))
 	case task.IsAbandoned(s.host.GetElapsedMilli()):
 		s.dropTask(task)
 	case task.LacksMemory():

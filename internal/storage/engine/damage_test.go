@@ -76,7 +76,7 @@ func (d *damagedEngine) listRefusedKeys() (keys []string) {
 		require.True(d.t, d.MayContain([]byte(key)))
 		if value, err := reader.Get([]byte(key)); err != nil {
 			require.ErrorIs(d.t, err, ErrDamaged)
-			require.ErrorContains(d.t, err, key[keyspace.PrefixSize:])
+			require.NotContains(d.t, err.Error(), key[keyspace.PrefixSize:])
 			keys = append(keys, key)
 		} else {
 			require.Equal(d.t, d.models[0].records[key], string(value), "key %q", key)

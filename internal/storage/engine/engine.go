@@ -4,6 +4,8 @@
 // Invariant: the database is written only by ingestion, which is atomic and
 // durable on return. Pebble's memtable stays empty and it has no WAL. Every
 // ingestion that changes a shard's visible records also writes its state key.
+//
+// No error contains a user key, because errors reach the log output and unrelated callers.
 package engine
 
 import (

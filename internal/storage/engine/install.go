@@ -54,17 +54,17 @@ func (i *Installer) GetLastKey() []byte { return i.lastKey }
 
 func (i *Installer) addRecord(key, value []byte) error {
 	if len(key) < keyspace.PrefixSize || bytes.Compare(key, i.span.Start) < 0 || bytes.Compare(key, i.span.End) >= 0 {
-		return fmt.Errorf("key %.16x is outside the span [%x, %x)", key, i.span.Start, i.span.End)
+		return fmt.Errorf("key with the prefix %.*x is outside the span [%x, %x)", keyspace.PrefixSize, key, i.span.Start, i.span.End)
 	}
 	if !keyspace.GetKind(key).IsKnown() {
 		return fmt.Errorf("key %.3x has a kind that this release lacks", key)
 	}
 	if bytes.Compare(key, i.lastKey) <= 0 {
-		return fmt.Errorf("key %.16x is not above the previous key %.16x", key, i.lastKey)
+		return fmt.Errorf("key with the prefix %x is not above the previous key", key[:keyspace.PrefixSize])
 	}
 	record, err := keyspace.DecodeRecord(value)
 	if err != nil || record.Version == 0 {
-		return fmt.Errorf("record of key %.16x is malformed or empty", key)
+		return fmt.Errorf("record of a key with the prefix %x is malformed or empty", key[:keyspace.PrefixSize])
 	}
 	i.lastKey = append(i.lastKey[:0], key...)
 	switch {

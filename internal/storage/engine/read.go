@@ -79,6 +79,7 @@ func (e *Engine) NewReader() (*Reader, error) {
 }
 
 // Get returns a copy of the encoded record of key, or nil. The record may have expired.
+// After an error the reader may repeat it, so the caller continues with a new one.
 func (r *Reader) Get(key []byte) ([]byte, error) {
 	if err := r.beginCall(); err != nil {
 		return nil, err
@@ -98,10 +99,10 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 			r.engine.countMiss(shard)
 			return nil, nil
 		}
-		return nil, fmt.Errorf("%s: %w", formatKey(key), newLostRangeError(lost))
+		return nil, newLostRangeError(lost)
 	}
 	if err != nil {
-		if err = fmt.Errorf("%s: %w", formatKey(key), r.engine.checkError(err)); errors.Is(err, ErrDamaged) && shard != nil {
+		if err = r.engine.checkError(err); errors.Is(err, ErrDamaged) && shard != nil {
 			r.engine.addUnreadableKey(shard, key, r.generation, err)
 		}
 		return nil, err

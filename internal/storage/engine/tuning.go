@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
 const (
@@ -72,6 +74,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		FS:                 e.fs,
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
+		Comparer:           newComparer(),
 		// Pebble refuses a table with another merger name, even without operands.
 		Merger:       &pebble.Merger{Name: pebble.DefaultMerger.Name, Merge: e.newRecordMerger},
 		CacheSize:    e.options.CacheSize - e.options.CacheSize/filterCacheDivisor,
@@ -117,6 +120,15 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	options.Experimental.SpanPolicyFunc = e.findShardEnd
 	options.EnsureDefaults()
 	return options
+}
+
+// newComparer returns Pebble's default, except that Pebble's errors show only the slot and kind of a key.
+func newComparer() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.FormatKey = func(key []byte) fmt.Formatter {
+		return pebble.DefaultComparer.FormatKey(key[:min(len(key), keyspace.PrefixSize)])
+	}
+	return &comparer
 }
 
 // findShardEnd ends each compaction output at a shard boundary, so that the

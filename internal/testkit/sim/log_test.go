@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,4 +59,14 @@ func (l *eventLog) newLogger(source string, isMuted *atomic.Bool) *slog.Logger {
 		options.Level = slog.LevelDebug
 	}
 	return slog.New(slog.NewTextHandler(sourceWriter{log: l, source: source, isMuted: isMuted}, options))
+}
+
+// findLoggedUserKey returns a line that a node has logged with a key of the workload or of putRecord, or "".
+func (l *eventLog) findLoggedUserKey() string {
+	for line := range strings.Lines(l.getText()) {
+		if strings.Contains(line, " level=") && (strings.Contains(line, "{history-") || strings.Contains(line, `"stored-`)) {
+			return line
+		}
+	}
+	return ""
 }

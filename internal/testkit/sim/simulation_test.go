@@ -156,6 +156,7 @@ func runBubble(t *testing.T, options options, scenario func(s *simulation)) resu
 	})
 	// The scrub replaces a divergent replica, which would hide it from compareReplicas.
 	require.False(t, strings.Contains(s.log.getText(), "divergent"), "the scrub found a divergent replica")
+	require.Empty(t, s.log.findLoggedUserKey(), "a node has logged a user key")
 	report, err := history.Check(s.workload.GetHistory(), history.CheckOptions{OutputDirectory: outputDirectory})
 	require.NoError(t, err)
 	require.Zero(t, report.ViolationCount, "history check failed: %v", report)
