@@ -27,7 +27,7 @@ const (
 	// clockLeadsName holds the result of transport.Transport.EncodeClockLeads.
 	clockLeadsName = "clock-leads"
 	// discardName exists while a store is being created or erased. A start that
-	// finds it deletes the store, which makes both steps atomic.
+	// finds it deletes the store, which makes both steps atomic. It lists the store IDs that may be erased.
 	discardName = "discard"
 	// preparedJoinName holds the request of PrepareJoin until the store first runs.
 	preparedJoinName = "join"
@@ -99,23 +99,32 @@ func (d directory) listSubdirectory(name string) ([]string, error) {
 	return slices.DeleteFunc(names, func(entry string) bool { return entry == lostAndFoundName }), err
 }
 
-// clearSubdirectory keeps the subdirectory itself, which may be a mount point or a symbolic link.
+// clearSubdirectory removes the labels last. It keeps the subdirectory itself, which may be a mount point or a symbolic link.
 func (d directory) clearSubdirectory(name string) error {
 	names, err := d.listSubdirectory(name)
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	return directory{d.fs, d.joinPath(name)}.removeFiles(names...)
+	subdirectory := directory{d.fs, d.joinPath(name)}
+	if err := subdirectory.removeFiles(slices.DeleteFunc(names, isStoreLabel)...); err != nil {
+		return err
+	}
+	return d.removeStoreLabels(name)
+}
+
+func (d directory) writeDiscardMarker(storeIDs ...uint64) error {
+	return d.writeMessage(discardName, &nodev1.EraseStoreRequest{NodeStoreIds: storeIDs})
 }
 
 // eraseStore deletes the store. The discard marker must exist.
 func (d directory) eraseStore() error {
-	// The volumes may have changed since the marker was written. The identity is deleted after its labels.
-	identity := &nodev1.Identity{}
-	if err := d.readMessage(identityName, identity); err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
+	// A damaged marker lists no store, so the controller must repeat its request.
+	marker := &nodev1.EraseStoreRequest{}
+	if err := d.readMessage(discardName, marker); err != nil && !errors.Is(err, disk.ErrCorrupt) {
 		return err
 	}
-	if err := d.checkStoreLabels(identity.StoreId); err != nil {
+	// The volumes may have changed since the marker was written.
+	if err := d.checkErasure(marker.NodeStoreIds); err != nil {
 		return err
 	}
 	if err := errors.Join(d.clearSubdirectory(LogName), d.clearSubdirectory(TablesName), d.removeStoreLabels(rootName)); err != nil {

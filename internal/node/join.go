@@ -174,16 +174,17 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 		if current.fenced != nil && !request.HasComparedWrites {
 			return fmt.Errorf("%w: the fenced store may have writes that the cluster lacks, and the controller's release does not compare them; upgrade its node", consensus.ErrRefused)
 		}
-		if err := n.directory.prepareErasure(append([]uint64{request.StoreId}, request.NodeStoreIds...)); err != nil {
+		storeIDs := append([]uint64{request.StoreId}, request.NodeStoreIds...)
+		if err := n.directory.checkErasure(storeIDs); err != nil {
 			return fmt.Errorf("%w: %s", consensus.ErrRefused, err.Error())
 		}
 		n.config.Logger.Info("erasing the damaged store")
 		// The marker comes first, because the controller keeps a fenced store that a partial erasure has made unreadable.
-		err := n.directory.writeFile(discardName, nil)
+		err := n.directory.writeDiscardMarker(storeIDs...)
 		if current.fenced.close(); err != nil {
 			// The store does not run again, and without its log the marker gets room on a full disk.
 			if err = n.directory.clearSubdirectory(LogName); err == nil {
-				err = n.directory.writeFile(discardName, nil)
+				err = n.directory.writeDiscardMarker(storeIDs...)
 			}
 		}
 		if err != nil {

@@ -147,7 +147,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 		}
 		fenced := n.openFencedStore(identity, err.Error())
 		defer fenced.close()
-		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: err.Error(), fenced: fenced})
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: n.directory.describeDamage(err), fenced: fenced})
 	case err != nil || ctx.Err() != nil:
 		return err
 	default:
@@ -194,9 +194,7 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 		return err
 	}
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_ACTIVE, identity: identity, store: s})
-	if err := n.directory.addStoreLabels(identity); err != nil {
-		s.fail(err)
-	}
+	s.startJob(s.labelWhenCurrent)
 	select {
 	case <-ctx.Done():
 		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STOPPING, identity: identity, store: s})
@@ -206,8 +204,8 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	}
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
 	err = s.close()
-	if labelError := n.directory.forgetRemovedLabels(identity.StoreId); labelError != nil {
-		n.config.Logger.Warn("cannot check the labels of the store", "error", labelError)
+	if labelError := n.directory.restoreLabels(identity.StoreId); labelError != nil {
+		n.config.Logger.Warn("cannot restore the labels of the store", "error", labelError)
 	}
 	return err
 }

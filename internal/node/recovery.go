@@ -139,7 +139,10 @@ func (w *worker) resetLog(shard uint32, applied *nodev1.AppliedState, state logs
 
 // createStore writes a new store. After an error the directory holds the discard marker.
 func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, request *nodev1.JoinRequest) error {
-	if err := n.directory.writeFile(discardName, nil); err != nil {
+	if err := n.directory.writeDiscardMarker(identity.StoreId); err != nil {
+		return err
+	}
+	if err := n.directory.labelNewStore(identity.StoreId); err != nil {
 		return err
 	}
 	logOptions := n.config.buildLogOptions(n.directory)

@@ -14,10 +14,16 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// The log and the tables may be volumes, and a start with another store's would change the half that belongs
-// to this one, and record it as damaged. So each has a label: an empty file with the store ID in its name.
-// Earlier releases write no label. So the data directory gets the same label once both are durable,
-// and from then on a volume without a label is another store's.
+// The log and the tables may be volumes, and one may be mounted on the wrong node. So each has a label: an empty
+// file with the store ID in its name. The data directory gets the same label once both are durable.
+//
+// Invariants:
+//   - A log or tables are erased only if their label names a store that the discard marker lists.
+//   - A new store is labeled before its first file, and an erasure removes the label last. So no crash leaves
+//     a log or tables of this release without a label.
+//   - An unlabeled store is labeled only once every replica is confirmed current. Until then a volume may be
+//     another store's, which the label would make erasable.
+//   - If the data directory has the label, a start opens no volume without it.
 
 const (
 	storeLabelPrefix = "store-"
@@ -56,20 +62,30 @@ func (d directory) newOtherStoreError(subdirectory, owner string) error {
 		d.joinPath(subdirectory), owner, errEmptySubdirectory)
 }
 
-// checkUnlabeledVolumes returns errEmptySubdirectory if the data directory has the label of storeID,
-// and a subdirectory has a log or tables without any.
+// isUnlabeled reports whether a subdirectory has a log or tables, but no label.
+func (d directory) isUnlabeled(subdirectory string) (bool, error) {
+	names, err := d.listSubdirectory(subdirectory)
+	return (logstore.HasLog(names) || engine.HasDatabase(names)) && !slices.ContainsFunc(names, isStoreLabel), err
+}
+
+// requireLabels returns errEmptySubdirectory if a subdirectory has a log or tables without a label.
+func (d directory) requireLabels() error {
+	for _, subdirectory := range []string{LogName, TablesName} {
+		if isUnlabeled, err := d.isUnlabeled(subdirectory); err != nil {
+			return err
+		} else if isUnlabeled {
+			return d.newOtherStoreError(subdirectory, "a store without a label, which no rebuild erases")
+		}
+	}
+	return nil
+}
+
+// checkUnlabeledVolumes applies requireLabels if the data directory has the label of storeID.
 func (d directory) checkUnlabeledVolumes(storeID uint64) error {
 	if isLabeled, err := d.hasFile(formatStoreLabel(storeID)); err != nil || !isLabeled {
 		return err
 	}
-	for _, subdirectory := range []string{LogName, TablesName} {
-		if names, err := d.listSubdirectory(subdirectory); err != nil {
-			return err
-		} else if (logstore.HasLog(names) || engine.HasDatabase(names)) && !slices.ContainsFunc(names, isStoreLabel) {
-			return d.newOtherStoreError(subdirectory, "a store of an earlier release")
-		}
-	}
-	return nil
+	return d.requireLabels()
 }
 
 // checkSubdirectories precedes any change of a store, so that half of one stays intact.
@@ -90,19 +106,20 @@ func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
 	return nil
 }
 
-// prepareErasure returns an error if a subdirectory belongs to a store outside storeIDs, whose first is the erased one.
-// Otherwise it removes the labels, because eraseStore accepts only that of the identity.
-func (d directory) prepareErasure(storeIDs []uint64) error {
+// checkErasure returns errEmptySubdirectory unless every log and all tables have a label of storeIDs.
+func (d directory) checkErasure(storeIDs []uint64) error {
 	if err := d.checkStoreLabels(storeIDs...); err != nil {
 		return err
 	}
-	if err := d.checkUnlabeledVolumes(storeIDs[0]); err != nil {
-		return err
+	return d.requireLabels()
+}
+
+// describeDamage extends the cause of the damage by an unlabeled volume, which blocks the rebuild.
+func (d directory) describeDamage(cause error) string {
+	if err := d.requireLabels(); err != nil && err.Error() != cause.Error() {
+		return cause.Error() + "; " + err.Error()
 	}
-	if err := d.removeStoreLabels(rootName); err != nil {
-		return err
-	}
-	return errors.Join(d.removeStoreLabels(LogName), d.removeStoreLabels(TablesName))
+	return cause.Error()
 }
 
 func (d directory) removeStoreLabels(subdirectory string) error {
@@ -114,17 +131,32 @@ func (d directory) removeStoreLabels(subdirectory string) error {
 	return directory{d.fs, d.joinPath(subdirectory)}.removeFiles(labels...)
 }
 
-// addStoreLabels follows the opening of the store, because a volume without a label may be another store's.
-func (d directory) addStoreLabels(identity *nodev1.Identity) error {
-	label := formatStoreLabel(identity.StoreId)
-	if isLabeled, err := d.hasFile(label); err != nil || isLabeled {
+// labelNewStore precedes the creation of the log and the tables.
+func (d directory) labelNewStore(storeID uint64) error {
+	if err := errors.Join(disk.MakeDirectory(d.fs, d.joinPath(LogName)), disk.MakeDirectory(d.fs, d.joinPath(TablesName))); err != nil {
 		return err
 	}
-	logError, tablesError := d.addLabel(LogName, label), d.addLabel(TablesName, label)
-	if logError != nil || tablesError != nil {
-		return errors.Join(disk.IgnoreFullDisk(logError), disk.IgnoreFullDisk(tablesError))
+	return d.addStoreLabels(storeID)
+}
+
+// labelWhenCurrent labels a store that has no label yet. After a full disk, the next start tries again.
+func (s *store) labelWhenCurrent() {
+	d := s.node.directory
+	isLabeled, err := d.hasFile(formatStoreLabel(s.identity.StoreId))
+	if err == nil && !isLabeled && s.waitForCurrentReplicas() {
+		err = d.addStoreLabels(s.identity.StoreId)
 	}
-	return disk.IgnoreFullDisk(d.addLabel(rootName, label))
+	if err := disk.IgnoreFullDisk(err); err != nil {
+		s.fail(err)
+	}
+}
+
+func (d directory) addStoreLabels(storeID uint64) error {
+	label := formatStoreLabel(storeID)
+	if err := errors.Join(d.addLabel(LogName, label), d.addLabel(TablesName, label)); err != nil {
+		return err
+	}
+	return d.addLabel(rootName, label)
 }
 
 // addLabel also syncs an existing label, whose creator may have crashed before that.
@@ -140,12 +172,21 @@ func (d directory) addLabel(subdirectory, label string) error {
 	return disk.SyncDirectory(d.fs, d.joinPath(subdirectory))
 }
 
-// forgetRemovedLabels follows the closing of the store, which may have written into a subdirectory after that was emptied.
-func (d directory) forgetRemovedLabels(storeID uint64) error {
+// restoreLabels follows the closing of a store, which may have written into a subdirectory after that was emptied.
+// With the label of the data directory, the store has opened only its own volumes.
+func (d directory) restoreLabels(storeID uint64) error {
 	if err := d.checkUnlabeledVolumes(storeID); !errors.Is(err, errEmptySubdirectory) {
 		return err
 	}
-	return d.removeStoreLabels(rootName)
+	var failure error
+	for _, subdirectory := range []string{LogName, TablesName} {
+		isUnlabeled, err := d.isUnlabeled(subdirectory)
+		if isUnlabeled {
+			err = d.addLabel(subdirectory, formatStoreLabel(storeID))
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure
 }
 
 // createEmptyFile uses no temporary file, because the open log deletes those of an earlier process in the background.

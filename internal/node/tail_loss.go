@@ -11,19 +11,23 @@ import (
 // clearTailLoss waits until every replica has caught up with what the log's lost frames may have acknowledged.
 // A frame has one checksum, so any shard may have had records in them.
 func (s *store) clearTailLoss() {
-	if s.log.GetTailLoss() == logstore.TailLossNone {
-		return
+	if s.log.GetTailLoss() != logstore.TailLossNone && s.waitForCurrentReplicas() {
+		s.log.ClearTailLoss()
 	}
+}
+
+// waitForCurrentReplicas returns false if the store closes first.
+func (s *store) waitForCurrentReplicas() bool {
 	for _, w := range s.workers {
 		for {
 			if isCurrent, _ := callWorker(s.ctx, w, w.hasOnlyCurrentReplicas); isCurrent {
 				break
 			} else if clock.Sleep(s.ctx, consensus.TickInterval) != nil {
-				return
+				return false
 			}
 		}
 	}
-	s.log.ClearTailLoss()
+	return true
 }
 
 func (w *worker) hasOnlyCurrentReplicas() (bool, error) {

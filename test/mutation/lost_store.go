@@ -29,12 +29,12 @@ func init() {
 		},
 		{
 			name:         "subdirectory_of_other_store_discarded",
-			replacements: []replacement{{"internal/node/directory.go", "d.checkStoreLabels(identity.StoreId); err != nil", "d.checkStoreLabels(identity.StoreId); false"}},
+			replacements: []replacement{{"internal/node/directory.go", "d.checkErasure(marker.NodeStoreIds); err != nil", "d.checkErasure(marker.NodeStoreIds); false"}},
 			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/discard_marker")},
 		},
 		{
 			name:         "erasure_accepted_with_other_subdirectory",
-			replacements: []replacement{{"internal/node/join.go", "request.NodeStoreIds...)); err != nil", "request.NodeStoreIds...)); false"}},
+			replacements: []replacement{{"internal/node/join.go", "checkErasure(storeIDs); err != nil", "checkErasure(storeIDs); false"}},
 			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/own_identity")},
 		},
 		{

@@ -26,7 +26,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "log_erased_before_the_discard_marker",
-		replacements: []replacement{{"internal/node/join.go", "err := n.directory.writeFile(discardName, nil)", "err := consensus.ErrRefused"}},
+		replacements: []replacement{{"internal/node/join.go", "err := n.directory.writeDiscardMarker(storeIDs...)", "err := consensus.ErrRefused"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure")},
 	},
 	{

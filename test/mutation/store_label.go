@@ -9,8 +9,18 @@ func init() {
 		},
 		{
 			name:         "unlabeled_volume_erased",
-			replacements: []replacement{{"internal/node/store_label.go", "d.checkUnlabeledVolumes(storeIDs[0]); err != nil", "d.checkUnlabeledVolumes(storeIDs[0]); false"}},
-			tests:        []testName{nameSimulationTest("TestRebuild_KeepsAVolumeOfAnEarlierRelease/log")},
+			replacements: []replacement{{"internal/node/store_label.go", "	}\n	return d.requireLabels()\n}\n\n// describeDamage", "	}\n	return nil\n}\n\n// describeDamage"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_KeepsAnUnlabeledVolumeWithoutALabeledDirectory")},
+		},
+		{
+			name:         "unconfirmed_volume_labeled",
+			replacements: []replacement{{"internal/node/store_label.go", " && s.waitForCurrentReplicas()", ""}},
+			tests:        []testName{nameSimulationTest("TestStore_IsLabeledOnlyOnceItsReplicasAreCurrent")},
+		},
+		{
+			name:         "label_erased_first",
+			replacements: []replacement{{"internal/node/directory.go", "subdirectory.removeFiles(slices.DeleteFunc(names, isStoreLabel)...)", "errors.Join(d.removeStoreLabels(name), subdirectory.removeFiles(names...))"}},
+			tests:        []testName{nameSimulationTest("TestRebuild_ContinuesAfterACrashAtEachStep")},
 		},
 	}...)
 }
