@@ -159,6 +159,11 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 // addRecord logs scratch.record under the key of task.lookups[index].
 func (e *Evaluator) addRecord(task *Task, index int, scratch *Scratch) {
 	scratch.key = task.appendKey(scratch.key[:0], index)
+	e.logRecord(scratch)
+}
+
+// logRecord logs scratch.record under scratch.key.
+func (e *Evaluator) logRecord(scratch *Scratch) {
 	var key, record []byte
 	e.entry, key, record = appendRecordEffect(e.entry, scratch.key, scratch.record)
 	e.overlay[aliasString(key)] = overlayRecord{record: record, entryNumber: e.sealedCount}

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -25,18 +24,15 @@ const maxDatingErrorMs = 2 * clock.MaxDeviationMs
 // A record counts, and its value is never replaced, until it expires. That is a grace period and maxDatingErrorMs after its retention, when
 // the retry deadline of every call that started within the retention has passed. Its version is 1 more than that sum in milliseconds.
 func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.Response {
-	index := len(task.Request.Operations)
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
 	graceMs := uint64(request.GetRetryDurationMs(task.Request.Idempotency))
 	callStart := e.getCallStart(task.Request, graceMs)
-	for offset, stored := range scratch.records[index:] {
-		if !e.isStored(stored) {
-			continue
-		}
+	if index := e.findStoredResult(task, scratch); index >= 0 {
+		stored := scratch.records[index]
 		if refusal := e.checkReplacement(task.Request); refusal != nil {
 			return refusal
 		}
-		response := decodeResult(stored, fingerprint, index)
+		response := decodeResult(stored, fingerprint, len(task.Request.Operations))
 		// No call starts after the present, so the clock that has dated it is ahead by that difference.
 		datingErrorMs := min(callStart-min(callStart, e.getMeasuredTime()), maxDatingErrorMs)
 		// An imported record names no grace period.
@@ -48,7 +44,7 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		if response.IsPastRetention && stored.Version > 1 {
 			return &onelogv1.Response{Outcome: request.Unknown, Error: request.NewPastRetentionError()}
 		}
-		e.extendGrace(task, index+offset, callStart, graceMs, scratch)
+		e.extendGrace(task, index, callStart, graceMs, scratch)
 		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
@@ -64,10 +60,11 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs + maxDatingErrorMs
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs + maxDatingErrorMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, response)
+	name := lookupResult
 	if task.Request.Idempotency.StoreUnderAlternateKey {
-		index++
+		name = lookupAlternateResult
 	}
-	e.addRecord(task, index, scratch)
+	e.addRecord(task, task.findLookup(name), scratch)
 	e.coverRecord(expiresAt, graceMs)
 	return response
 }
@@ -93,7 +90,17 @@ func (e *Evaluator) FindResult(task *Task, now uint64, scratch *Scratch) (hasRes
 	if !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
 		return false, false
 	}
-	return slices.ContainsFunc(scratch.records[len(task.Request.Operations):], e.isStored), true
+	return e.findStoredResult(task, scratch) >= 0, true
+}
+
+// findStoredResult returns the index of the first form of the idempotency key that has a record, or -1.
+func (e *Evaluator) findStoredResult(task *Task, scratch *Scratch) int {
+	for index := len(task.Request.Operations); index < len(task.lookups); index++ {
+		if task.lookups[index].name.isIdempotencyKey() && e.isStored(scratch.records[index]) {
+			return index
+		}
+	}
+	return -1
 }
 
 // isStored reports whether an idempotency record exists and has not expired.

@@ -62,20 +62,14 @@ func (p *importProgress) addPosition(position *onelogv1.ImportPosition) (isNew b
 	return isNew
 }
 
-// appendImportProgressKey appends a key that is shorter than that of any session's response.
-func (t *Task) appendImportProgressKey(buffer []byte) []byte {
-	buffer = keyspace.AppendKey(buffer, t.importSlot, keyspace.KindSession, nil)
-	return binary.BigEndian.AppendUint64(buffer, t.Request.ImportPosition.ImportId)
-}
-
 // evaluateAtImportPosition executes a put unless its position was applied. The
 // progress also deduplicates the attempts of a session, so no response is stored.
 func (e *Evaluator) evaluateAtImportPosition(task *Task, scratch *Scratch) *onelogv1.Response {
-	const progressIndex = 1
 	if version := e.host.GetFormatVersion(); version < sessionRecordVersion {
 		return NewTransientRefusal(request.ReasonSessionLimit, fmt.Sprintf("format version %d cannot store an import's progress", version))
 	}
 	var progress importProgress
+	progressIndex := task.findLookup(lookupImportProgress)
 	if stored := scratch.records[progressIndex]; stored.Version != 0 && !e.time.HasExpired(keyspace.KindSession, stored) {
 		progress = decodeImportProgress(stored.Value)
 	}

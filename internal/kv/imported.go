@@ -28,7 +28,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		return response
 	}
 	current, next := scratch.records[0], newPutRecord(operation, e.requestTime)
-	kind, isResult := keyspace.KindData, len(imported.IdempotencyKey) > 0
+	kind, isResult := keyspace.KindData, task.lookups[0].name == lookupImportedResult
 	if isResult {
 		kind, next.ExpiresAt = keyspace.KindIdempotency, e.convertRetention(next.ExpiresAt)
 	}

@@ -43,7 +43,8 @@ func (t *Task) SetAccount(account *budget.Account, reservedSize int) {
 // ReleaseMemory drops the task's records, which the other tasks of its batch would
 // keep alive, and releases what it has reserved.
 func (t *Task) ReleaseMemory() {
-	if clear(t.lookups); t.reservedSize != t.initialSize {
+	t.dropRecords()
+	if t.reservedSize != t.initialSize {
 		t.account.Release(request.GetResultCharge(int(t.reservedSize)) - request.GetResultCharge(int(t.initialSize)))
 	}
 }
@@ -136,7 +137,7 @@ func (t *Task) endsExecution(index int, record keyspace.Record, readBytes *int) 
 // trimRecord removes a large value from the record of lookups[index], if its
 // operation needs only the version.
 func (t *Task) trimRecord(index int, encoded []byte) []byte {
-	if len(encoded) <= largeValueSize || index >= len(t.Request.Operations) || !t.needsOnlyVersion(index, encoded) {
+	if len(encoded) <= largeValueSize || !t.lookups[index].name.isOperation() || !t.needsOnlyVersion(index, encoded) {
 		return encoded
 	}
 	record, _ := keyspace.DecodeRecord(encoded)

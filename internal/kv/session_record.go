@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -28,22 +27,18 @@ func (t *sessionTable) getOverflowExpiry() uint64 {
 	return 0
 }
 
-func (t *Task) appendSessionKey(buffer []byte) []byte {
-	buffer = keyspace.AppendKey(buffer, t.slot, keyspace.KindSession, nil)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, t.Request.Session.ClientId), t.Request.Session.Sequence)
-}
-
 // findSessionResponse returns the response to a request that must not execute,
 // or nil. isResolved is false if Task.FetchRecords must run first.
 func (e *Evaluator) findSessionResponse(task *Task, scratch *Scratch) (response *onelogv1.Response, isResolved bool) {
-	identity, index := task.Request.Session, len(task.Request.Operations)
+	identity := task.Request.Session
 	response = e.checkSession(identity)
 	isMarker := response != nil && response.Outcome == onelogv1.Outcome_OUTCOME_UNSPECIFIED
 	if !isMarker && e.overflowExpiry <= e.time.Deadline {
 		return response, true
 	}
-	if len(task.lookups) == index {
-		task.lookups = append(task.lookups, lookup{})
+	index := task.findLookup(lookupSessionResult)
+	if index < 0 {
+		index = task.addLookup(lookupSessionResult, task.slot)
 		if !e.state.resolveRecords(task, e.overlay, &e.time, e.time.Deadline, scratch) {
 			return nil, false
 		}
@@ -64,7 +59,9 @@ func (e *Evaluator) storeSessionResponse(task *Task, scratch *Scratch) {
 	isFull := e.state.sessions.size > min(maxSessionTableSize, e.host.GetSessionBudget())
 	if (isFull || len(response) > maxTableResponseSize) && e.host.GetFormatVersion() >= sessionRecordVersion {
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: e.getTimeEpoch(), ExpiresAt: identity.ExpiresAtMs, Value: response})
-		e.addRecord(task, len(task.Request.Operations), scratch)
+		// Only a task with a marker has the lookup.
+		scratch.key = appendSessionKey(scratch.key[:0], task.slot, identity)
+		e.logRecord(scratch)
 		if isFull {
 			e.extendOverflow(identity.ExpiresAtMs)
 			return

@@ -16,7 +16,7 @@ var exactlyOnceMutations = []mutation{
 	},
 	{
 		name:         "decline_expires_before_earlier_transmission",
-		replacements: []replacement{{"internal/kv/idempotency.go", "e.extendGrace(task, index+offset, callStart, graceMs, scratch)", "_ = offset"}},
+		replacements: []replacement{{"internal/kv/idempotency.go", "e.extendGrace(task, index, callStart, graceMs, scratch)", ""}},
 		tests:        []testName{{"internal/kv", "TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded"}},
 	},
 	{

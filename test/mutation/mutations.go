@@ -137,7 +137,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "no_lookup_of_alternate_idempotency_key",
-		replacements: []replacement{{"internal/kv/idempotency.go", "range scratch.records[index:]", "range scratch.records[index : index+1]"}},
+		replacements: []replacement{{"internal/kv/idempotency.go", "task.lookups[index].name.isIdempotencyKey()", "task.lookups[index].name == lookupResult"}},
 		tests:        []testName{{"test/api", "TestHTTP/QuotedIdempotencyKeys"}},
 	},
 	{
@@ -424,12 +424,12 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "evaluate_without_result_memory",
-		replacements: []replacement{{"internal/kv/task.go", " && task.reserveResults(task.estimateResults(scratch.records), 0)", ""}},
+		replacements: []replacement{{"internal/kv/fetch.go", " && task.reserveResults(task.estimateResults(scratch.records), 0)", ""}},
 		tests:        []testName{{"internal/kv", "TestTask_HasNoEffectWithoutMemoryForItsResults"}},
 	},
 	{
 		name:         "skip_records_after_expired_values",
-		replacements: []replacement{{"internal/kv/task.go", " && !mayExpire(record, time, now)", ""}},
+		replacements: []replacement{{"internal/kv/fetch.go", " && !mayExpire(record, time, now)", ""}},
 		tests:        []testName{{"internal/kv", "TestLargeTransaction_ReadsPastValuesThatExpireOrAreReplaced"}},
 	},
 	{
