@@ -4,6 +4,10 @@
 data-dir: /var/lib/onelog
 cluster-name: production
 
+# Set this to the ID that "onelog init" or "onelog restore" prints. The cluster then
+# rebuilds this node after the loss of its disk without a command.
+# cluster-id: 1234567890123456789
+
 # These two differ per node. The certificate must cover advertise-host.
 zone: zone-a
 advertise-host: node1.example.com

@@ -62,12 +62,14 @@ func printNewCluster(command *cobra.Command, flags *clientFlags, verb string, to
 	if flags.json {
 		return printJSON(command.OutOrStdout(), struct {
 			ClusterName string `json:"cluster_name"`
+			ClusterID   uint64 `json:"cluster_id,string"`
 			placement.Summary
-		}{topology.ClusterName, summary})
+		}{topology.ClusterName, topology.ClusterId, summary})
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(),
-		"%s cluster %q: %d nodes in %d zones, %d shards, %d replicas each.\nA node has %d to %d replicas and at most %d peers. A zone has at most %d replicas of a shard.\n",
+		"%s cluster %q: %d nodes in %d zones, %d shards, %d replicas each.\nA node has %d to %d replicas and at most %d peers. A zone has at most %d replicas of a shard.\n"+
+			"Cluster ID: %d\nSet it as cluster-id on every node, and as ONELOG_CLUSTER_ID for clients and commands.\n",
 		verb, topology.ClusterName, summary.NodeCount, summary.ZoneCount, summary.ShardCount, topology.ReplicaCount,
-		summary.MinReplicas, summary.MaxReplicas, summary.MaxPeers, summary.MaxReplicasPerZone)
+		summary.MinReplicas, summary.MaxReplicas, summary.MaxPeers, summary.MaxReplicasPerZone, topology.ClusterId)
 	return err
 }

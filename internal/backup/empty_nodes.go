@@ -27,7 +27,7 @@ func (s *recoverySurvey) adoptEmptyNodes(lostNodeIDs []uint32) {
 	for _, descriptor := range topology.Nodes {
 		status := s.Statuses[descriptor.Id]
 		if status == nil || status.State != nodev1.NodeStatus_STATE_EMPTY || slices.Contains(lostNodeIDs, descriptor.Id) ||
-			planner.CheckReplacement(descriptor, status) != nil || topology.CheckPreviousCluster(descriptor, status.Node.PreviousStore) != nil {
+			planner.CheckAdoption(topology, descriptor, status) != nil {
 			continue
 		}
 		if descriptor.StoreId != status.Node.StoreId {

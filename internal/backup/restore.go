@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -41,6 +42,7 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 		return nil, err
 	}
 	options.Cluster.ShardCount, options.Cluster.MinFormatVersion = len(manifest.Shards), manifest.GetFormatVersion()
+	options.Cluster.SourceClusterID = manifest.ClusterID
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, manifest.ReplicaCount)
 	topology, err := cluster.CreateEmpty(ctx, options.Cluster, &nodev1.Restore{ManifestDigest: digest, VersionGap: manifest.computeVersionGap()})
 	if err != nil {
@@ -74,7 +76,27 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	if err := waitForLeaders(ctx, connections, topology); err != nil {
 		return nil, fmt.Errorf("all replicas are installed, but the cluster does not serve; see onelog status: %w", err)
 	}
+	if err := addEmptyNodes(ctx, cluster.NewClient(connections, topology)); err != nil {
+		return nil, fmt.Errorf(`the cluster serves, but its empty nodes need "onelog node add": %w`, err)
+	}
 	return topology, nil
+}
+
+// addEmptyNodes accepts the nodes that have lost their stores since an earlier run. They cannot name the new cluster yet.
+func addEmptyNodes(ctx context.Context, client *cluster.Client) error {
+	survey, request := client.TakeSurvey(ctx), &adminv1.AddNodesRequest{}
+	for _, descriptor := range survey.Topology.Nodes {
+		if planner.NeedsRebuild(survey.Statuses[descriptor.Id]) {
+			request.ClientAddresses = append(request.ClientAddresses, descriptor.ClientAddress)
+		}
+	}
+	if len(request.ClientAddresses) == 0 {
+		return nil
+	}
+	_, err := client.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.AddNodes(ctx, request)
+	})
+	return err
 }
 
 // waitForLeaders trusts the disks of replicas that wait for a comparison after a restart. No

@@ -136,6 +136,7 @@ func addNode(topology *nodev1.Topology, nodeStatus *nodev1.NodeStatus) error {
 			if known.State == nodev1.NodeDescriptor_STATE_DRAINING {
 				known.State = nodev1.NodeDescriptor_STATE_ACTIVE
 			}
+			planner.AcceptProcess(known, nodeStatus)
 			return planner.CheckIdentity(topology, known.Id, nodeStatus)
 		}
 	}
@@ -295,7 +296,7 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 			return err
 		}
 		plan.Topology.SetAddresses(descriptor, nodeStatus.Node)
-		descriptor.IsAddressReused, descriptor.PreviousStore = false, nodeStatus.Node.PreviousStore
+		planner.AcceptProcess(descriptor, nodeStatus)
 		if request.AcceptsLocation && planner.NeedsRebuild(nodeStatus) {
 			descriptor.Location = nodeStatus.Node.Location
 		}

@@ -20,13 +20,8 @@ func (s *Survey) hasUnrecordedLocation(descriptor *nodev1.NodeDescriptor) bool {
 	return format.GetVersion(s.Topology) >= locationFormatVersion && planner.IsServing(descriptor, reported) && reported.Node.Location != descriptor.Location
 }
 
-// checkReplacement extends planner.CheckReplacement by the refusal of the node itself, which an earlier release's controller does not record.
 func (s *Survey) checkReplacement(descriptor *nodev1.NodeDescriptor) error {
-	reported := s.Statuses[descriptor.GetId()]
-	if err := planner.CheckReplacement(descriptor, reported); err != nil || !planner.NeedsRebuild(reported) {
-		return err
-	}
-	return s.Topology.CheckPreviousCluster(descriptor, reported.Node.PreviousStore)
+	return planner.CheckAdoption(s.Topology, descriptor, s.Statuses[descriptor.GetId()])
 }
 
 // checkRebuild returns an error unless a node runs with the store that descriptor names.
@@ -43,7 +38,7 @@ func checkRebuild(descriptor *nodev1.NodeDescriptor, reported *nodev1.NodeStatus
 }
 
 // AcceptReplacement lets the controller rebuild a node in the empty or damaged
-// directory that it runs with: see planner.CheckReplacement. It has no effect on an intact store.
+// directory that it runs with: see planner.CheckAdoption. It has no effect on an intact store.
 // It returns once the node runs with a store of the cluster, which may still lack its replicas.
 func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 	descriptor := planner.FindNode(c.TakeSurvey(ctx).Topology, nodeID)
@@ -56,7 +51,6 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 	}); err != nil {
 		return err
 	}
-	// The controller of an earlier release records no location. It adopts any directory, whose node then refuses to join.
 	return Retry(ctx, func() error {
 		survey := c.TakeSurvey(ctx)
 		if err := survey.Failures[nodeID]; err != nil {
@@ -66,15 +60,9 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 		if err := planner.CheckFencedWrites(survey.Topology, accepted, survey.Statuses[nodeID], survey.getShardReport); err != nil {
 			return retry.MarkPermanent(fmt.Errorf("node %d: %w", nodeID, err))
 		}
-		// A damaged node would answer that it has joined, so it must be erased first.
-		reported := survey.Statuses[nodeID]
-		if survey.checkReplacement(accepted) != nil && reported.GetState() == nodev1.NodeStatus_STATE_EMPTY {
-			ctx, cancel := withChangeTimeout(ctx)
-			defer cancel()
-			if _, err := c.GetNode(address).Join(ctx, &nodev1.JoinRequest{Topology: survey.Topology, NodeId: nodeID, AcceptsLocation: true}); err != nil {
-				return err
-			}
+		if err := survey.checkReplacement(accepted); err != nil {
+			return fmt.Errorf("node %d: %w", nodeID, err)
 		}
-		return checkRebuild(accepted, reported)
+		return checkRebuild(accepted, survey.Statuses[nodeID])
 	})
 }

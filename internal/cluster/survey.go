@@ -88,9 +88,6 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 		} else {
 			census.LostAddresses = append(slices.Clip(census.LostAddresses), descriptor.ClientAddress)
 		}
-		if descriptor.IsAddressReused {
-			census.ReusedAddresses = append(census.ReusedAddresses, descriptor.ClientAddress)
-		}
 	}
 	return topology, census, nil
 }

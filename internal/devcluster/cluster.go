@@ -15,12 +15,16 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/settings"
 )
 
 const (
 	clusterName = "dev"
 	zoneCount   = 5
+	// serverFlagIndex is the index of the first flag in Node.Command.
+	serverFlagIndex = 2
 	// DefaultStartTimeout bounds a Start whose context has no deadline.
 	DefaultStartTimeout = 3 * time.Minute
 	// catchUpTimeout bounds how long Start then waits for lagging replicas. The
@@ -157,6 +161,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := c.WaitLeaders(ctx); err != nil {
 		return err
 	}
+	if err := c.recordClusterID(ctx); err != nil {
+		return err
+	}
 	catchUpContext, cancelCatchUp := cluster.WithRunningTimeout(ctx, catchUpTimeout)
 	defer cancelCatchUp()
 	if err := c.WaitReady(catchUpContext); err != nil {
@@ -192,6 +199,22 @@ func (c *Cluster) initializeOnce(ctx context.Context) error {
 	}
 	c.shape.Initialized = true
 	return writeShape(c.options.DataDirectory, c.shape)
+}
+
+// recordClusterID lets the cluster adopt every node that starts empty from now on.
+func (c *Cluster) recordClusterID(ctx context.Context) error {
+	connections := cluster.NewConnections(c.dialer.Dial)
+	defer connections.Close()
+	return cluster.Retry(ctx, func() error {
+		topology, err := cluster.FetchTopology(ctx, connections, c.GetEndpoints())
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.shape.ClusterID = topology.ClusterId
+		return retry.MarkPermanent(writeShape(c.options.DataDirectory, c.shape))
+	})
 }
 
 // AddNode starts one more empty node and waits until it listens. The caller
@@ -253,9 +276,15 @@ func (c *Cluster) copyNodes() []Node {
 	nodes := make([]Node, len(c.members))
 	for index, member := range c.members {
 		nodes[index] = member.Node
+		if id := c.formatClusterID(); id != "" {
+			nodes[index].Command = slices.Insert(slices.Clone(member.Command), serverFlagIndex, "--cluster-id", id)
+		}
 	}
 	return nodes
 }
+
+// formatClusterID requires c.mutex.
+func (c *Cluster) formatClusterID() string { return (*settings.ClusterID)(&c.shape.ClusterID).String() }
 
 // GetEndpoints returns the client addresses of all nodes in ID order.
 func (c *Cluster) GetEndpoints() []string { return ListEndpoints(c.GetNodes()) }

@@ -42,7 +42,8 @@ func (n Node) ReadLogTail(maxBytes int64) string {
 }
 
 type clusterFile struct {
-	Nodes []Node `json:"nodes"`
+	ClusterID uint64 `json:"cluster_id,string"`
+	Nodes     []Node `json:"nodes"`
 }
 
 // GetFilePath returns the path of the cluster file, cluster.json.
@@ -67,7 +68,7 @@ func (c *Cluster) updateFile() error {
 	if !c.published {
 		return nil
 	}
-	return writeJSON(c.GetFilePath(), clusterFile{Nodes: c.copyNodes()})
+	return writeJSON(c.GetFilePath(), clusterFile{ClusterID: c.shape.ClusterID, Nodes: c.copyNodes()})
 }
 
 func readJSON[T Shape | clusterFile](path string, value *T) error {

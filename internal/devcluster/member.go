@@ -7,6 +7,8 @@ import (
 
 	"github.com/pbnjay/memory"
 	"google.golang.org/grpc"
+
+	"github.com/dorellpay/onelog/internal/discovery"
 )
 
 // member is a node across its restarts. Cluster.mutex guards PID and process.
@@ -73,7 +75,8 @@ func (c *Cluster) addMember() (member, error) {
 
 // startMember requires c.mutex.
 func (c *Cluster) startMember(m *member) error {
-	started, err := startProcess(m.Command, m.LogFile)
+	// The variable replaces that of the caller's shell, and the previous release, which lacks the flag, ignores it.
+	started, err := startProcess(m.Command, m.LogFile, discovery.ClusterIDVariable+"="+c.formatClusterID())
 	if err != nil {
 		return fmt.Errorf("start node %d: %w", m.ID, err)
 	}

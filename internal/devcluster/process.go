@@ -31,8 +31,8 @@ type process struct {
 	paused        atomic.Bool
 }
 
-// startProcess runs command and appends its output to logFile.
-func startProcess(command []string, logFile string) (*process, error) {
+// startProcess runs command with further environment variables, and appends its output to logFile.
+func startProcess(command []string, logFile string, variables ...string) (*process, error) {
 	output, err := os.OpenFile(logFile, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -40,6 +40,7 @@ func startProcess(command []string, logFile string) (*process, error) {
 	defer output.Close()
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdout, child.Stderr = output, output
+	child.Env = append(os.Environ(), variables...)
 	child.SysProcAttr = newProcessAttributes()
 	p := &process{exited: make(chan struct{})}
 	started := make(chan error)

@@ -34,6 +34,8 @@ type Shape struct {
 	TLS          bool `json:"tls"`
 	// Initialized prevents a second initialization when nodes have lost their data.
 	Initialized bool `json:"initialized"`
+	// ClusterID is 0 until the cluster has first served.
+	ClusterID uint64 `json:"cluster_id,string,omitempty"`
 }
 
 // ReadShape returns the shape of the cluster in dataDirectory, or the zero Shape

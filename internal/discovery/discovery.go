@@ -126,7 +126,7 @@ func (f Finder) checkMajority(ctx context.Context, census Census, routing *onelo
 		return nil
 	}
 	census.ClusterName, census.ClusterID = routing.ClusterName, routing.ClusterId
-	census.LostAddresses, census.ReusedAddresses = routing.LostAddresses, routing.ReusedAddresses
+	census.LostAddresses = routing.LostAddresses
 	for _, node := range routing.Nodes {
 		census.NodeAddresses = append(census.NodeAddresses, node.ClientAddress)
 	}
@@ -137,7 +137,7 @@ func (f Finder) checkMajority(ctx context.Context, census Census, routing *onelo
 // silence usually is that node's failure. It leaves the caller half of its time.
 func (f Finder) getAnswerDeadline(ctx context.Context, startTime time.Time, routing *onelogv1.Routing, endpoint string) time.Time {
 	timeout := unlistedTimeout
-	if f.ClusterID != 0 || listsAddress(routing, endpoint) && !slices.Contains(routing.ReusedAddresses, endpoint) {
+	if f.ClusterID != 0 || listsAddress(routing, endpoint) {
 		timeout = hedgeDelay
 	}
 	if deadline, found := ctx.Deadline(); found {

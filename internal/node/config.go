@@ -60,6 +60,8 @@ type Config struct {
 
 	DataDirectory, ClusterName, Zone string
 	PeerListenAddress                string
+	// ClusterID, unless 0, is the only cluster that may adopt the node while it is empty.
+	ClusterID uint64
 	// The addresses that other nodes and clients use.
 	ClientAddress, PeerAddress, HTTPAddress string
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,12 +51,15 @@ func getJoinIdentity(request *nodev1.JoinRequest) *nodev1.Identity {
 	}
 }
 
-// getPreviousStore returns nil if the machine knows no store at this address.
-func (n *Node) getPreviousStore() *nodev1.PreviousStore {
-	if clusterID := n.config.Marker.GetClusterID(); clusterID != 0 {
-		return &nodev1.PreviousStore{ClusterId: clusterID, BootId: n.config.Marker.GetPosition().BootID}
-	}
-	return nil
+// getAdoptionToken lets the cluster that has erased a damaged store complete the rebuild.
+func (n *Node) getAdoptionToken() *nodev1.AdoptionToken {
+	return &nodev1.AdoptionToken{ClusterId: cmp.Or(n.lastClusterID.Load(), n.config.ClusterID), ProcessId: n.adoptionID}
+}
+
+// mayJoin applies Config.ClusterID. A restore creates a new ID, and has compared the setting with the backup's cluster.
+func (n *Node) mayJoin(topology *nodev1.Topology) bool {
+	isRestore := topology.Restore != nil && topology.Version == RestoreVersion
+	return n.config.ClusterID == 0 || n.config.ClusterID == topology.ClusterId || n.lastClusterID.Load() == topology.ClusterId || isRestore
 }
 
 // checkJoin returns an error unless the node can execute request, or has done so.
@@ -71,13 +75,12 @@ func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined
 			consensus.ErrRefused, identity.StoreId, current.identity.StoreId, current.state)
 	case identity.ClusterName != n.config.ClusterName:
 		return false, fmt.Errorf("%w: cluster name %q, but this node has cluster-name %q", consensus.ErrRefused, identity.ClusterName, n.config.ClusterName)
+	case !n.mayJoin(request.Topology):
+		return false, fmt.Errorf("%w: cluster ID %d, but this node has cluster-id %d", consensus.ErrRefused, identity.ClusterId, n.config.ClusterID)
 	// The controller of an earlier release adopts a directory at any location.
 	case findDescriptor(request.Topology, request.NodeId).GetLocation() != *n.location.Load() && !request.AcceptsLocation:
 		return false, fmt.Errorf(`%w: the cluster has not recorded the location %s; mount the node's volumes, or run "onelog node replace %d"`,
 			consensus.ErrRefused, *n.location.Load(), request.NodeId)
-	}
-	if err := request.Topology.CheckPreviousCluster(findDescriptor(request.Topology, request.NodeId), n.getPreviousStore()); err != nil && !request.AcceptsLocation {
-		return false, fmt.Errorf("%w: %w", consensus.ErrRefused, err)
 	}
 	return false, nil
 }
@@ -99,8 +102,6 @@ func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev
 			request = prepared
 		}
 		n.config.Logger.Info("joining the cluster", "node_id", identity.NodeId, "cluster_name", identity.ClusterName)
-		// The new log changes the marker's boot, and a repeat after a crash must still be accepted.
-		n.config.Marker.SetClusterID(identity.ClusterId)
 		if err := n.createStore(context.WithoutCancel(ctx), identity, request); err != nil {
 			n.requestReload(&nodev1.Identity{})
 			return fmt.Errorf("create store: %w", err)

@@ -59,6 +59,9 @@ type Node struct {
 	detachedTopology atomic.Pointer[nodev1.Topology]
 	// createdStoreID is set by a Join whose store ID this process has drawn, until that store is opened.
 	createdStoreID atomic.Uint64
+	// lastClusterID is the cluster of the last store of this process, or 0. adoptionID is AdoptionToken.process_id.
+	lastClusterID atomic.Uint64
+	adoptionID    uint64
 	// directoryLock serializes the changes of the identity, the topology and the phase.
 	directoryLock *semaphore.Weighted
 	// reload tells Run that Join or EraseStore has changed the directory.
@@ -73,7 +76,7 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, directory: directory{config.FS, config.DataDirectory},
+		config: config, directory: directory{config.FS, config.DataDirectory}, adoptionID: rand.Uint64(),
 		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), saturationEvents: make(chan struct{}, 1), drainConnections: func() {},
 	}
 	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
@@ -168,7 +171,10 @@ func (n *Node) runDirectory(ctx context.Context) error {
 // runStore returns nil only when ctx has ended.
 func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
-	n.config.Marker.SetClusterID(identity.ClusterId)
+	n.lastClusterID.Store(identity.ClusterId)
+	if configuredID := n.config.ClusterID; configuredID != 0 && configuredID != identity.ClusterId {
+		n.config.Logger.Warn("the store belongs to another cluster than cluster-id names", "store_cluster_id", identity.ClusterId, "cluster_id", configuredID)
+	}
 	if err := n.directory.discardPreparedJoin(); err != nil {
 		return err
 	}

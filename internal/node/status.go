@@ -36,8 +36,9 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion, ProtectsLostStores: true,
 	}
 	if status.ClusterId == 0 {
-		status.Node.PreviousStore = n.getPreviousStore()
+		status.Node.AdoptionToken = n.getAdoptionToken()
 	}
+	status.ConfiguredClusterId = n.config.ClusterID
 	if current.store == nil {
 		return status, current.fenced.addStatus(ctx, status, includeReplicas)
 	}

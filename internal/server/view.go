@@ -79,9 +79,6 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
 	isLost := make(map[uint32]bool)
 	for _, descriptor := range topology.Nodes {
-		if descriptor.IsAddressReused {
-			routing.ReusedAddresses = append(routing.ReusedAddresses, descriptor.ClientAddress)
-		}
 		if isLost[descriptor.Id] = slices.Contains(topology.LostStoreIds, descriptor.StoreId); !isLost[descriptor.Id] {
 			routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
 		} else {

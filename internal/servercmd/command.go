@@ -61,6 +61,7 @@ func NewCommand(prepare func(*daemon.Config) error) *cobra.Command {
 		Use:   "server --data-dir DIRECTORY",
 		Short: "Run one node",
 		Long: `Run one node. A node with an empty data directory waits for "onelog init" or "onelog node add".
+With --cluster-id, that cluster adopts it without a command if it lists the node's address.
 
 Each flag can also be set in the environment (--data-dir is ONELOG_DATA_DIR) or in the
 configuration file (data-dir: VALUE). Flags override the environment, which overrides the file.`,
@@ -96,6 +97,7 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.configFile, settings.FileFlag, "", "YAML file with settings")
 	flags.StringVar(&config.Node.DataDirectory, "data-dir", "", "directory of the node's log and tables (required)")
 	flags.StringVar(&config.Node.ClusterName, "cluster-name", "onelog", "name of the cluster; the node refuses data and peers of another")
+	flags.Var((*settings.ClusterID)(&config.Node.ClusterID), "cluster-id", "cluster that may adopt this node while it is empty, as init and status print it")
 	flags.StringVar(&config.Node.Zone, "zone", "", "failure domain, over which each shard's replicas are spread")
 	flags.StringVar(&config.ClientListenAddress, "client-address", "127.0.0.1:7401", "listen address for gRPC")
 	flags.StringVar(&config.HTTPListenAddress, "http-address", "127.0.0.1:7402", "listen address for HTTP")

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
+	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/server/security"
 )
 
@@ -56,3 +57,24 @@ func (v *Size) String() string {
 
 // Type implements pflag.Value.
 func (*Size) Type() string { return "size" }
+
+// ClusterID is a pflag.Value for a cluster ID. The empty text is 0, which names no cluster.
+type ClusterID uint64
+
+// Set implements pflag.Value.
+func (v *ClusterID) Set(text string) error {
+	id, err := discovery.ParseClusterID(text)
+	*v = ClusterID(id)
+	return err
+}
+
+// String implements pflag.Value.
+func (v *ClusterID) String() string {
+	if *v == 0 {
+		return ""
+	}
+	return strconv.FormatUint(uint64(*v), 10)
+}
+
+// Type implements pflag.Value.
+func (*ClusterID) Type() string { return "ID" }

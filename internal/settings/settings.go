@@ -25,7 +25,7 @@ const (
 )
 
 // clientVariables configure client commands, and may be set in the same shell.
-var clientVariables = []string{"ONELOG_ENDPOINTS", "ONELOG_CLUSTER_ID"}
+var clientVariables = []string{"ONELOG_ENDPOINTS"}
 
 // serviceVariable matches the entries that Kubernetes sets for a Service whose name is onelog or starts with "onelog-".
 var serviceVariable = regexp.MustCompile(`^ONELOG_(\w+_)?(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT=(tcp|udp|sctp)://|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=)`)

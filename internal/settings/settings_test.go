@@ -20,7 +20,7 @@ func applySettings(t *testing.T, fileContent string, environment []string, argum
 	}
 	flags.Var(new(settings.Size), "size", "")
 	require.NoError(t, flags.Parse(arguments))
-	return flags, settings.Apply(flags, append(environment, "ONELOG_CONFIG="+path, "HOME=/", "ONELOG_ENDPOINTS=ignored", "ONELOG_CLUSTER_ID=1"))
+	return flags, settings.Apply(flags, append(environment, "ONELOG_CONFIG="+path, "HOME=/", "ONELOG_ENDPOINTS=ignored"))
 }
 
 func TestApply_PrefersFlagThenEnvironmentThenFile(t *testing.T) {

@@ -14,29 +14,22 @@ var identityMutations = []mutation{
 		},
 	},
 	{
-		name:         "reused_address_adopted",
-		replacements: []replacement{{"internal/cluster/planner/adoption.go", "next.IsAddressReused = true", "next.IsAddressReused = false"}},
-		tests:        []testName{namePlannerTest("TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun")},
+		name:         "unnamed_node_adopted",
+		replacements: []replacement{{"internal/cluster/planner/adoption.go", "token.ClusterId == topology.ClusterId ||", "true ||"}},
+		tests: []testName{
+			namePlannerTest("TestPlanner_AdoptsOnlyAnEmptyNodeThatNamesTheClusterOrWasAccepted"),
+			nameSimulationTest("TestEmptyNode_WithoutAClusterIDIsAdoptedOnlyOnRequest"),
+		},
 	},
 	{
-		name:         "controller_ignores_previous_cluster",
-		replacements: []replacement{{"internal/cluster/planner/adoption.go", "n.status.GetNode().GetPreviousStore()) != nil", "nil) != nil"}},
-		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
+		name:         "acceptance_covers_later_process",
+		replacements: []replacement{{"internal/node/join.go", ", ProcessId: n.adoptionID}", "}"}},
+		tests:        []testName{nameSimulationTest("TestEmptyNode_WithoutAClusterIDIsAdoptedOnlyOnRequest")},
 	},
 	{
-		name:         "acceptance_covers_later_run",
-		replacements: []replacement{{"internal/node/join.go", ", BootId: n.config.Marker.GetPosition().BootID}", "}"}},
-		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
-	},
-	{
-		name:         "accepted_join_not_repeatable",
-		replacements: []replacement{{"internal/node/join.go", "n.config.Marker.SetClusterID(identity.ClusterId)", ""}},
-		tests:        []testName{nameSimulationTest("TestInit_ContinuesAfterACrashOfANodeThatAnotherClusterHasUsed")},
-	},
-	{
-		name:         "node_ignores_previous_cluster",
-		replacements: []replacement{{"internal/node/join.go", "n.getPreviousStore())", "nil)"}},
-		tests:        []testName{nameSimulationTest("TestEmptyNode_OfAnUnseenClusterIsAdoptedOnlyOnRequest")},
+		name:         "node_ignores_its_cluster_id",
+		replacements: []replacement{{"internal/node/join.go", "case !n.mayJoin(request.Topology):", "case false:"}},
+		tests:        []testName{nameSimulationTest("TestEmptyNode_ThatNamesAnotherClusterIsNeverAdopted")},
 	},
 	{
 		name:         "node_without_forwarding_is_ready",

@@ -1,33 +1,27 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
-	"time"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // A shard moves to a node's new store within seconds, and the previous one is outdated from then on.
-// So an empty or damaged directory replaces a store by itself only if nothing suggests that the store
-// is intact on a volume that is not mounted, or that the directory is meant for another cluster.
-
-// reclaimDelay is how long a cluster that has given up a node leaves an empty directory at its address
-// to a cluster that still uses that address. It exceeds two of that controller's idle poll intervals.
-const reclaimDelay = 7 * time.Second
+// So an empty or damaged directory replaces a store by itself only if it is at the store's location, and belongs to
+// this cluster or names it. An address proves nothing, because several clusters can list it.
 
 // NeedsRebuild reports whether status, which may be nil, comes from an empty or damaged directory.
 func NeedsRebuild(status *nodev1.NodeStatus) bool {
 	return status != nil && (status.State == nodev1.NodeStatus_STATE_EMPTY || status.State == nodev1.NodeStatus_STATE_DAMAGED)
 }
 
-// CheckReplacement returns an error if status comes from an empty or damaged directory that only an operator may accept.
+// CheckReplacement returns an error if status comes from an empty or damaged directory at a location that only an operator may accept.
 func CheckReplacement(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) error {
 	var cause string
 	switch location := status.GetNode().GetLocation(); {
 	case !NeedsRebuild(status):
 		return nil
-	case descriptor.IsAddressReused && status.ClusterId == 0:
-		cause = "a node of another cluster has run at this address"
 	case location == descriptor.Location:
 		return nil
 	case location == "" || descriptor.Location == "":
@@ -38,29 +32,37 @@ func CheckReplacement(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStat
 	return fmt.Errorf(`%s. Restart the node with its store, or run "onelog node replace %d" to rebuild it in this directory`, cause, descriptor.Id)
 }
 
-// hasMetOtherCluster reports whether the node's status comes from another cluster's store, or from a directory that has replaced one.
-func (n *nodeState) hasMetOtherCluster(topology *nodev1.Topology) bool {
-	return n.hasForeignStatus || topology.CheckPreviousCluster(n.descriptor, n.status.GetNode().GetPreviousStore()) != nil
+// CheckAdoption extends CheckReplacement by a node without an identity that neither names the cluster nor was accepted by an operator.
+func CheckAdoption(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) error {
+	if err := CheckReplacement(descriptor, status); err != nil || !NeedsRebuild(status) || status.ClusterId != 0 {
+		return err
+	}
+	token := getAdoptionToken(status)
+	if token.ClusterId == topology.ClusterId || token.EqualVT(descriptor.AdoptionToken) || status.Node.StoreId == descriptor.StoreId {
+		return nil
+	}
+	return fmt.Errorf(`the node has no identity, and its configuration does not name this cluster. Restart it with --cluster-id %d, or run "onelog node replace %d"`,
+		topology.ClusterId, descriptor.Id)
 }
 
-// mayRebuild reports whether the node's directory is empty or damaged, and may replace its store now.
-func (n *nodeState) mayRebuild(topology *nodev1.Topology, now time.Time) bool {
-	isGivenUp := n.descriptor.State != nodev1.NodeDescriptor_STATE_ACTIVE && n.status.GetClusterId() == 0
-	return NeedsRebuild(n.status) && CheckReplacement(n.descriptor, n.status) == nil && !n.hasMetOtherCluster(topology) &&
-		(!isGivenUp || now.Sub(n.reachableSince) >= reclaimDelay)
+// AcceptProcess records an operator's consent to the adoption of the process that has reported status.
+func AcceptProcess(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) {
+	if status.ClusterId == 0 {
+		descriptor.AdoptionToken = getAdoptionToken(status)
+	}
+}
+
+// getAdoptionToken substitutes the store ID for a node of 9b471f3, which has no token after a reboot.
+func getAdoptionToken(status *nodev1.NodeStatus) *nodev1.AdoptionToken {
+	return cmp.Or(status.Node.AdoptionToken, &nodev1.AdoptionToken{ProcessId: status.Node.StoreId})
 }
 
 // recordEvidence updates in next, a copy of the node's descriptor, what CheckReplacement and a returned store read.
-func (n *nodeState) recordEvidence(topology *nodev1.Topology, next *nodev1.NodeDescriptor) {
-	switch {
-	case n.hasMetOtherCluster(topology):
-		next.IsAddressReused = true
+func (n *nodeState) recordEvidence(next *nodev1.NodeDescriptor) {
 	// An old copy is active until a peer rejects it, but never ready.
-	case n.isCurrent && n.isActive() && n.status.Ready:
-		next.IsAddressReused, next.HasReturnedStore = false, false
+	if n.isCurrent && n.isActive() && n.status.Ready {
+		next.HasReturnedStore = false
 		delete(next.FormerPositions, next.StoreId)
-		if location := n.status.Node.Location; location != "" {
-			next.Location = location
-		}
+		next.Location = cmp.Or(n.status.Node.Location, next.Location)
 	}
 }

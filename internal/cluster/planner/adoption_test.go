@@ -2,7 +2,6 @@ package planner
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +17,7 @@ func (m *model) runRounds(planner *Planner, count int) {
 
 func (m *model) checkReplacement(nodeID uint32) error {
 	descriptor := FindNode(m.plan.Topology, nodeID)
-	return CheckReplacement(descriptor, m.getStatus(Poll{Node: descriptor}))
+	return CheckAdoption(m.plan.Topology, descriptor, m.getStatus(Poll{Node: descriptor}))
 }
 
 func TestPlanner_KeepsTheStoreOfANodeThatStartsAtAnotherLocation(t *testing.T) {
@@ -57,33 +56,24 @@ func TestPlanner_RecordsTheLocationOfAStoreOnceItIsReady(t *testing.T) {
 	require.Equal(t, "other volume", FindNode(m.plan.Topology, 5).Location)
 }
 
-func TestPlanner_AdoptsNoEmptyDirectoryWhereAnotherClusterHasRun(t *testing.T) {
-	m := newModel(t, 5, 4, 5)
-	planner, original := m.startPlanner(), m.nodes[5]
-	m.wipeNode(5)
-	m.nodes[5].state, m.nodes[5].clusterID = nodev1.NodeStatus_STATE_ACTIVE, m.plan.Topology.ClusterId+1
-	m.runRounds(planner, 1)
-	m.wipeNode(5)
-	planner = New(m.plan, modelReplacementDelay)
-	m.runRounds(planner, 15)
-	require.Equal(t, nodev1.NodeStatus_STATE_EMPTY, m.nodes[5].state)
-	require.ErrorContains(t, m.checkReplacement(5), "another cluster")
+func TestPlanner_AdoptsOnlyAnEmptyNodeThatNamesTheClusterOrWasAccepted(t *testing.T) {
+	// A node of the previous release reports no token, or the last cluster at its address.
+	for name, token := range map[string]*nodev1.AdoptionToken{"unnamed": {ProcessId: 1}, "no token": nil, "other cluster": {ClusterId: 8}} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t, 5, 4, 5)
+			planner := m.startPlanner()
+			m.wipeNode(5)
+			m.nodes[5].descriptor.AdoptionToken = token
+			m.runRounds(planner, 15)
+			require.Empty(t, m.actionCounts)
+			require.ErrorContains(t, m.checkReplacement(5), "--cluster-id 7")
 
-	m.nodes[5] = original
-	m.runUntilConverged(planner, 2*fullPollRounds)
-	m.wipeNode(5)
-	m.runUntilConverged(planner, 2*fullPollRounds)
-}
-
-func TestPlanner_LetsAnotherClusterAdoptTheAddressOfADeadNodeFirst(t *testing.T) {
-	m := newModel(t, 6, 4, 5)
-	planner := m.startPlanner()
-	m.nodes[6].isDown = true
-	m.runRounds(planner, int(modelReplacementDelay/time.Second)+5)
-	require.Equal(t, nodev1.NodeDescriptor_STATE_DEAD, FindNode(m.plan.Topology, 6).State)
-	m.wipeNode(6)
-	m.nodes[6].isDown = false
-	m.runRounds(planner, int(reclaimDelay/time.Second))
-	require.Zero(t, m.actionCounts[Join])
-	m.runUntilConverged(planner, 2*fullPollRounds)
+			m.editNodes(func(topology *nodev1.Topology) {
+				descriptor := FindNode(topology, 5)
+				AcceptProcess(descriptor, m.getStatus(Poll{Node: descriptor}))
+			})
+			m.runUntilConverged(planner, 2*fullPollRounds)
+			require.Equal(t, nodev1.NodeStatus_STATE_ACTIVE, m.nodes[5].state)
+		})
+	}
 }

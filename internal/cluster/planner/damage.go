@@ -25,7 +25,7 @@ type barrier struct {
 
 func (p *Planner) trackDamage(node *nodeState) {
 	storeID := node.status.GetNode().GetStoreId()
-	if node.status.GetState() != nodev1.NodeStatus_STATE_DAMAGED || CheckReplacement(node.descriptor, node.status) != nil {
+	if node.status.GetState() != nodev1.NodeStatus_STATE_DAMAGED || CheckAdoption(p.plan.Topology, node.descriptor, node.status) != nil {
 		node.damage = nil
 	} else if node.damage == nil || node.damage.storeID != storeID {
 		node.damage = &damage{storeID: storeID, round: p.round, barriers: make([]barrier, len(p.shards))}

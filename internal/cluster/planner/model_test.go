@@ -125,6 +125,7 @@ func (m *model) startEmptyNode(id uint32, location string) {
 	m.lastStoreID++
 	descriptor := m.nodes[id].descriptor.CloneVT()
 	descriptor.StoreId, descriptor.Location, m.locations[m.lastStoreID] = m.lastStoreID, location, location
+	descriptor.AdoptionToken = &nodev1.AdoptionToken{ClusterId: m.plan.Topology.ClusterId, ProcessId: m.lastStoreID}
 	m.nodes[id] = &modelNode{descriptor: descriptor, isDown: m.nodes[id].isDown, replicas: make(map[uint32]*modelReplica)}
 }
 

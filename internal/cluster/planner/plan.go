@@ -129,8 +129,8 @@ func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescrip
 	}
 	for index, current := range descriptors {
 		node, next := p.nodes[current.Id], current.CloneVT()
-		p.adoptStore(node, next, now)
-		node.recordEvidence(p.plan.Topology, next)
+		p.adoptStore(node, next)
+		node.recordEvidence(next)
 		// A store that a recovery declared lost never returns, and its shards may refuse writes until it is replaced.
 		isLost := node.status == nil && slices.Contains(p.plan.Topology.LostStoreIds, current.StoreId)
 		isOverdue := !node.downSince.IsZero() && (isLost || now.Sub(node.downSince) >= p.replacementDelay)

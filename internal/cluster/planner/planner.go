@@ -55,10 +55,6 @@ type nodeState struct {
 	// hasMissedRecovery is true if status precedes a topology that may fence the store. Its replicas may
 	// belong to another history, so none is erased or replaced, and their memberships do not count.
 	hasMissedRecovery bool
-	// hasForeignStatus is true if the latest result came from a node of another cluster.
-	hasForeignStatus bool
-	// reachableSince is when status last ceased to be nil.
-	reachableSince time.Time
 	// lastReady is the latest result in which the node was ready, so that its disk was no old copy.
 	lastReady *nodev1.NodeStatus
 	// full is the latest result with replicas, while the node serves.
@@ -172,7 +168,7 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 		case node == nil:
 			node = &nodeState{}
 		case node.descriptor.ClientAddress != descriptor.ClientAddress:
-			node.status, node.full, node.hasForeignStatus = nil, Poll{}, false
+			node.status, node.full = nil, Poll{}
 		case node.descriptor.StoreId != descriptor.StoreId:
 			node.isCurrent, node.full = false, Poll{}
 		}
@@ -189,11 +185,6 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	node.omitsReplicas = poll.OmitReplicas
 	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {
 		node.status = nil
-	}
-	clusterID := poll.Status.GetClusterId()
-	node.hasForeignStatus = clusterID != 0 && clusterID != p.plan.Topology.ClusterId
-	if previous == nil {
-		node.reachableSince = now
 	}
 	node.topologyVersion = node.status.GetTopologyVersion()
 	node.hasMissedRecovery = hasMissedRecovery(p.plan.Topology, node.status) || HasOtherHistory(p.plan.Topology, node.status)

@@ -115,6 +115,9 @@ func CheckIdentity(topology *nodev1.Topology, nodeID uint32, status *nodev1.Node
 		return fmt.Errorf("address belongs to cluster %q (ID %d), expected %q (ID %d)",
 			status.ClusterName, status.ClusterId, topology.ClusterName, topology.ClusterId)
 	}
+	if namedID := status.GetNode().GetAdoptionToken().GetClusterId(); status.ConfiguredClusterId != 0 && namedID != 0 && namedID != topology.ClusterId {
+		return fmt.Errorf("the node has no identity and names cluster %d; restart it with --cluster-id %d if it is meant for this one", namedID, topology.ClusterId)
+	}
 	if id := status.GetNode().GetId(); id != 0 && id != nodeID {
 		return fmt.Errorf("address belongs to node %d, expected node %d", id, nodeID)
 	}

@@ -3,7 +3,6 @@ package planner
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -48,9 +47,9 @@ func AdoptReturnedStores(topology *nodev1.Topology, statuses map[uint32]*nodev1.
 }
 
 // adoptStore records the store that a node reports in next, a copy of its descriptor, if that store may be used or erased.
-func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor, now time.Time) {
+func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 	isNewStore, reported := NeedsRebuild(node.status), node.status.GetNode()
-	if !node.isCurrent || isNewStore && !node.mayRebuild(p.plan.Topology, now) || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
+	if !node.isCurrent || isNewStore && CheckAdoption(p.plan.Topology, node.descriptor, node.status) != nil || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
 		return
 	}
 	switch {

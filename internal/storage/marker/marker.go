@@ -12,7 +12,7 @@ import (
 
 // Marker is the log's latest durable position, and the shards for which a log
 // with that position holds all that the node has ever acknowledged or voted for.
-// It also keeps the node's steady clock, and the cluster of the last store at its address.
+// It also keeps the node's steady clock.
 // The zero value is no evidence. It has no pointers, so it can be mapped, and a
 // process may end between any two of its stores.
 type Marker struct {
@@ -23,8 +23,8 @@ type Marker struct {
 	// steadyOffset is valid if steadyBootID is bootID. An earlier release changes only the latter.
 	steadyOffset atomic.Int64
 	steadyBootID atomic.Uint64
-	// clusterID is valid if clusterBootID is bootID.
-	clusterID, clusterBootID atomic.Uint64
+	// Release 9b471f3 uses these words.
+	_ [2]uint64
 }
 
 // GetPosition returns the log's position after its last sync.
@@ -56,14 +56,12 @@ func (m *Marker) StartBoot(log *logstore.Store) {
 	m.continueAt(position)
 }
 
-// continueAt moves the marker, and its steady clock and cluster ID if those are valid, to a later boot.
+// continueAt moves the marker, and its steady clock if that is valid, to a later boot.
 func (m *Marker) continueAt(position logstore.Position) {
 	_, hasSteadyClock := m.GetSteadyOffset()
-	clusterID := m.GetClusterID()
 	if m.setPosition(position); hasSteadyClock {
 		m.steadyBootID.Store(position.BootID)
 	}
-	m.SetClusterID(clusterID)
 }
 
 func (m *Marker) setPosition(position logstore.Position) {
@@ -112,25 +110,10 @@ func (m *Marker) GetSteadyOffset() (offset time.Duration, isKnown bool) {
 	return time.Duration(m.steadyOffset.Load()), bootID != 0 && bootID == m.bootID.Load()
 }
 
-// SetClusterID records the cluster of the store that starts.
-func (m *Marker) SetClusterID(clusterID uint64) {
-	m.clusterID.Store(clusterID)
-	m.clusterBootID.Store(m.bootID.Load())
-}
-
-// GetClusterID returns the last value of SetClusterID, or 0 if a store of an earlier release has run since.
-func (m *Marker) GetClusterID() uint64 {
-	if m.clusterBootID.Load() != m.bootID.Load() {
-		return 0
-	}
-	return m.clusterID.Load()
-}
-
 // Clone returns a copy in the process's own memory.
 func (m *Marker) Clone() *Marker {
 	clone := new(Marker)
 	clone.setPosition(m.GetPosition())
-	clone.SetClusterID(m.GetClusterID())
 	clone.nextBootID.Store(m.nextBootID.Load())
 	clone.steadyBootID.Store(m.steadyBootID.Load())
 	clone.steadyOffset.Store(m.steadyOffset.Load())

@@ -43,15 +43,6 @@ func TestStartBoot_KeepsEvidenceOnlyForTheMarkedLog(t *testing.T) {
 	}
 }
 
-func TestClusterID_SurvivesANewLogButNotAnEarlierRelease(t *testing.T) {
-	m := new(Marker)
-	m.SetClusterID(7)
-	runBoot(t, simdisk.New(1), m, m.StartNewLog)
-	require.EqualValues(t, 7, m.Clone().GetClusterID())
-	runBoot(t, simdisk.New(2), m, func(log *logstore.Store) { m.setPosition(log.GetPosition()) })
-	require.Zero(t, m.GetClusterID())
-}
-
 func TestMap_SharesAMarkerOnlyAtOneAddress(t *testing.T) {
 	directory := t.TempDir()
 	first, err := Map(directory, "127.0.0.1:1")

@@ -150,6 +150,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			GetCoreBusyTime: n.cores.getBusyTime, GetMachineBusyTime: n.getMachineBusyTime,
 			GetMonotonicTime: func() time.Duration { return time.Duration(time.Now().UnixNano()) },
 			DataDirectory:    dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
+			ClusterID:    n.simulation.clusterID.Load(),
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, ChecksumRate: options.snapshotRate,

@@ -105,6 +105,8 @@ type simulation struct {
 	nodes       []*simNode
 	adminDialer rpc.Dialer
 	monitor     *monitor
+	// clusterID is the cluster-id of every process that starts after initializeCluster.
+	clusterID atomic.Uint64
 	// mayHaveDrains is set once a drain was requested, whatever its outcome.
 	mayHaveDrains atomic.Bool
 	// loweredReplicaCount is the lowest replica count that was requested, or 0.
@@ -277,9 +279,12 @@ func (s *simulation) getEndpoints() []string {
 func (s *simulation) initializeCluster() error {
 	ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
 	defer cancel()
-	_, err := cluster.Initialize(ctx, cluster.InitOptions{
+	topology, err := cluster.Initialize(ctx, cluster.InitOptions{
 		Addresses: s.getEndpoints(), ShardCount: s.options.shardCount, ReplicaCount: s.options.replicaCount, Dial: s.adminDialer.Dial,
 	})
+	if err == nil {
+		s.clusterID.Store(topology.ClusterId)
+	}
 	return err
 }
 

@@ -2226,10 +2226,8 @@ type Routing struct {
 	ChecksRetryDeadlines bool `protobuf:"varint,10,opt,name=checks_retry_deadlines,json=checksRetryDeadlines,proto3" json:"checks_retry_deadlines,omitempty"`
 	// The client addresses of present and removed nodes that nodes omits, because a recovery has declared them lost. Send them no request.
 	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
-	// The client addresses in nodes or lost_addresses at which a node of another cluster has answered.
-	ReusedAddresses []string `protobuf:"bytes,30,rep,name=reused_addresses,json=reusedAddresses,proto3" json:"reused_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routing) Reset() {
@@ -2335,13 +2333,6 @@ func (x *Routing) GetChecksRetryDeadlines() bool {
 func (x *Routing) GetLostAddresses() []string {
 	if x != nil {
 		return x.LostAddresses
-	}
-	return nil
-}
-
-func (x *Routing) GetReusedAddresses() []string {
-	if x != nil {
-		return x.ReusedAddresses
 	}
 	return nil
 }
@@ -2599,7 +2590,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xd4\x04\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xaf\x04\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2613,13 +2604,12 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0etracks_imports\x18\t \x01(\bR\rtracksImports\x124\n" +
 	"\x16checks_retry_deadlines\x18\n" +
 	" \x01(\bR\x14checksRetryDeadlines\x12%\n" +
-	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x12)\n" +
-	"\x10reused_addresses\x18\x1e \x03(\tR\x0freusedAddresses\x1a=\n" +
+	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x1a\"\n" +
 	"\x05Shard\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds*\\\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIdsJ\x04\b\x1e\x10\x1f*\\\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x18\n" +
 	"\x14CONSISTENCY_FOLLOWER\x10\x01\x12\x15\n" +

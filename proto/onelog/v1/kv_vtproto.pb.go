@@ -680,11 +680,6 @@ func (m *Routing) CloneVT() *Routing {
 		copy(tmpContainer, rhs)
 		r.LostAddresses = tmpContainer
 	}
-	if rhs := m.ReusedAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ReusedAddresses = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1591,15 +1586,6 @@ func (this *Routing) EqualVT(that *Routing) bool {
 	}
 	for i, vx := range this.LostAddresses {
 		vy := that.LostAddresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.ReusedAddresses) != len(that.ReusedAddresses) {
-		return false
-	}
-	for i, vx := range this.ReusedAddresses {
-		vy := that.ReusedAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -3210,17 +3196,6 @@ func (m *Routing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ReusedAddresses) > 0 {
-		for iNdEx := len(m.ReusedAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ReusedAddresses[iNdEx])
-			copy(dAtA[i:], m.ReusedAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReusedAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xf2
-		}
-	}
 	if len(m.LostAddresses) > 0 {
 		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.LostAddresses[iNdEx])
@@ -4006,12 +3981,6 @@ func (m *Routing) SizeVT() (n int) {
 	}
 	if len(m.LostAddresses) > 0 {
 		for _, s := range m.LostAddresses {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.ReusedAddresses) > 0 {
-		for _, s := range m.ReusedAddresses {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8390,38 +8359,6 @@ func (m *Routing) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReusedAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReusedAddresses = append(m.ReusedAddresses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12774,42 +12711,6 @@ func (m *Routing) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.LostAddresses = append(m.LostAddresses, stringValue)
-			iNdEx = postIndex
-		case 30:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReusedAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.ReusedAddresses = append(m.ReusedAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

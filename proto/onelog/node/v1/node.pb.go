@@ -239,15 +239,12 @@ type NodeDescriptor struct {
 	// The path and the mounts of the data directory. Only a directory at this location
 	// replaces the store without an operator. Empty for a release that reports none.
 	Location string `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
-	// A node of another cluster has answered at client_address since the store last served.
-	IsAddressReused bool `protobuf:"varint,10,opt,name=is_address_reused,json=isAddressReused,proto3" json:"is_address_reused,omitempty"`
 	// The store is a former one that was taken back, and has not caught up since.
 	HasReturnedStore bool `protobuf:"varint,11,opt,name=has_returned_store,json=hasReturnedStore,proto3" json:"has_returned_store,omitempty"`
 	// By store ID, a position that the log had reached before the store was replaced.
 	FormerPositions map[uint64]*LogPosition `protobuf:"bytes,12,rep,name=former_positions,json=formerPositions,proto3" json:"former_positions,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// In the status of a node without an identity: the last store at its peer address, absent after a reboot.
-	// In a topology: the one that an operator's command has accepted.
-	PreviousStore *PreviousStore `protobuf:"bytes,13,opt,name=previous_store,json=previousStore,proto3" json:"previous_store,omitempty"`
+	// In the status of a node without an identity: its token. In a topology: the token that an operator's command has accepted.
+	AdoptionToken *AdoptionToken `protobuf:"bytes,13,opt,name=adoption_token,json=adoptionToken,proto3" json:"adoption_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,13 +342,6 @@ func (x *NodeDescriptor) GetLocation() string {
 	return ""
 }
 
-func (x *NodeDescriptor) GetIsAddressReused() bool {
-	if x != nil {
-		return x.IsAddressReused
-	}
-	return false
-}
-
 func (x *NodeDescriptor) GetHasReturnedStore() bool {
 	if x != nil {
 		return x.HasReturnedStore
@@ -366,36 +356,38 @@ func (x *NodeDescriptor) GetFormerPositions() map[uint64]*LogPosition {
 	return nil
 }
 
-func (x *NodeDescriptor) GetPreviousStore() *PreviousStore {
+func (x *NodeDescriptor) GetAdoptionToken() *AdoptionToken {
 	if x != nil {
-		return x.PreviousStore
+		return x.AdoptionToken
 	}
 	return nil
 }
 
-type PreviousStore struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The last boot of the store's log, so that an acceptance covers no later run of that cluster.
-	BootId        uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+// AdoptionToken tells which cluster may adopt a node without an identity. A controller of 9b471f3 applies the same rule to it.
+type AdoptionToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster whose store this process has run, or else the configured one, or 0.
+	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Random, so that an acceptance covers no other process.
+	ProcessId     uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PreviousStore) Reset() {
-	*x = PreviousStore{}
+func (x *AdoptionToken) Reset() {
+	*x = AdoptionToken{}
 	mi := &file_onelog_node_v1_node_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PreviousStore) String() string {
+func (x *AdoptionToken) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PreviousStore) ProtoMessage() {}
+func (*AdoptionToken) ProtoMessage() {}
 
-func (x *PreviousStore) ProtoReflect() protoreflect.Message {
+func (x *AdoptionToken) ProtoReflect() protoreflect.Message {
 	mi := &file_onelog_node_v1_node_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -407,21 +399,21 @@ func (x *PreviousStore) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PreviousStore.ProtoReflect.Descriptor instead.
-func (*PreviousStore) Descriptor() ([]byte, []int) {
+// Deprecated: Use AdoptionToken.ProtoReflect.Descriptor instead.
+func (*AdoptionToken) Descriptor() ([]byte, []int) {
 	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *PreviousStore) GetClusterId() uint64 {
+func (x *AdoptionToken) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *PreviousStore) GetBootId() uint64 {
+func (x *AdoptionToken) GetProcessId() uint64 {
 	if x != nil {
-		return x.BootId
+		return x.ProcessId
 	}
 	return 0
 }
@@ -2357,9 +2349,11 @@ type NodeStatus struct {
 	// The size of the file system, or 0 for a release that reports none.
 	DiskBytes uint64 `protobuf:"varint,52,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Absent without an open store.
-	LogPosition   *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogPosition *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	// The setting cluster-id, or 0.
+	ConfiguredClusterId uint64 `protobuf:"fixed64,71,opt,name=configured_cluster_id,json=configuredClusterId,proto3" json:"configured_cluster_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2614,6 +2608,13 @@ func (x *NodeStatus) GetLogPosition() *LogPosition {
 		return x.LogPosition
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetConfiguredClusterId() uint64 {
+	if x != nil {
+		return x.ConfiguredClusterId
+	}
+	return 0
 }
 
 // Load holds counters since the store was opened. The increase of a busy time,
@@ -4157,7 +4158,7 @@ var File_onelog_node_v1_node_proto protoreflect.FileDescriptor
 const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x19onelog/node/v1/node.proto\x12\x0eonelog.node.v1\x1a\x1bonelog/node/v1/effect.proto\"\a\n" +
-	"\x05Empty\"\xde\x05\n" +
+	"\x05Empty\"\xb8\x05\n" +
 	"\x0eNodeDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -4167,12 +4168,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12:\n" +
 	"\x05state\x18\a \x01(\x0e2$.onelog.node.v1.NodeDescriptor.StateR\x05state\x12(\n" +
 	"\x10former_store_ids\x18\b \x03(\x06R\x0eformerStoreIds\x12\x1a\n" +
-	"\blocation\x18\t \x01(\tR\blocation\x12*\n" +
-	"\x11is_address_reused\x18\n" +
-	" \x01(\bR\x0fisAddressReused\x12,\n" +
+	"\blocation\x18\t \x01(\tR\blocation\x12,\n" +
 	"\x12has_returned_store\x18\v \x01(\bR\x10hasReturnedStore\x12^\n" +
 	"\x10former_positions\x18\f \x03(\v23.onelog.node.v1.NodeDescriptor.FormerPositionsEntryR\x0fformerPositions\x12D\n" +
-	"\x0eprevious_store\x18\r \x01(\v2\x1d.onelog.node.v1.PreviousStoreR\rpreviousStore\x1a_\n" +
+	"\x0eadoption_token\x18\r \x01(\v2\x1d.onelog.node.v1.AdoptionTokenR\radoptionToken\x1a_\n" +
 	"\x14FormerPositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.onelog.node.v1.LogPositionR\x05value:\x028\x01\"=\n" +
@@ -4180,11 +4179,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x00\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x01\x12\x0e\n" +
 	"\n" +
-	"STATE_DEAD\x10\x02\"G\n" +
-	"\rPreviousStore\x12\x1d\n" +
+	"STATE_DEAD\x10\x02J\x04\b\n" +
+	"\x10\v\"M\n" +
+	"\rAdoptionToken\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"_\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\"_\n" +
 	"\vLogPosition\x12\x1f\n" +
 	"\vboot_number\x18\x01 \x01(\x04R\n" +
 	"bootNumber\x12\x17\n" +
@@ -4369,7 +4370,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"lacksSpace\x12,\n" +
 	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
 	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xf3\v\n" +
+	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xa7\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4410,7 +4411,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x184 \x01(\x04R\tdiskBytes\x12>\n" +
-	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x1a;\n" +
+	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x122\n" +
+	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
@@ -4598,7 +4600,7 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(ChangeMembershipRequest_Action)(0), // 2: onelog.node.v1.ChangeMembershipRequest.Action
 	(*Empty)(nil),                       // 3: onelog.node.v1.Empty
 	(*NodeDescriptor)(nil),              // 4: onelog.node.v1.NodeDescriptor
-	(*PreviousStore)(nil),               // 5: onelog.node.v1.PreviousStore
+	(*AdoptionToken)(nil),               // 5: onelog.node.v1.AdoptionToken
 	(*LogPosition)(nil),                 // 6: onelog.node.v1.LogPosition
 	(*Placement)(nil),                   // 7: onelog.node.v1.Placement
 	(*Topology)(nil),                    // 8: onelog.node.v1.Topology
@@ -4653,7 +4655,7 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
 	49, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	5,  // 2: onelog.node.v1.NodeDescriptor.previous_store:type_name -> onelog.node.v1.PreviousStore
+	5,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	11, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore

@@ -50,9 +50,8 @@ func (m *NodeDescriptor) CloneVT() *NodeDescriptor {
 	r.StoreId = m.StoreId
 	r.State = m.State
 	r.Location = m.Location
-	r.IsAddressReused = m.IsAddressReused
 	r.HasReturnedStore = m.HasReturnedStore
-	r.PreviousStore = m.PreviousStore.CloneVT()
+	r.AdoptionToken = m.AdoptionToken.CloneVT()
 	if rhs := m.FormerStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -76,13 +75,13 @@ func (m *NodeDescriptor) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *PreviousStore) CloneVT() *PreviousStore {
+func (m *AdoptionToken) CloneVT() *AdoptionToken {
 	if m == nil {
-		return (*PreviousStore)(nil)
+		return (*AdoptionToken)(nil)
 	}
-	r := new(PreviousStore)
+	r := new(AdoptionToken)
 	r.ClusterId = m.ClusterId
-	r.BootId = m.BootId
+	r.ProcessId = m.ProcessId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -90,7 +89,7 @@ func (m *PreviousStore) CloneVT() *PreviousStore {
 	return r
 }
 
-func (m *PreviousStore) CloneMessageVT() proto.Message {
+func (m *AdoptionToken) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -716,6 +715,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ReserveBytes = m.ReserveBytes
 	r.DiskBytes = m.DiskBytes
 	r.LogPosition = m.LogPosition.CloneVT()
+	r.ConfiguredClusterId = m.ConfiguredClusterId
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -1322,9 +1322,6 @@ func (this *NodeDescriptor) EqualVT(that *NodeDescriptor) bool {
 	if this.Location != that.Location {
 		return false
 	}
-	if this.IsAddressReused != that.IsAddressReused {
-		return false
-	}
 	if this.HasReturnedStore != that.HasReturnedStore {
 		return false
 	}
@@ -1348,7 +1345,7 @@ func (this *NodeDescriptor) EqualVT(that *NodeDescriptor) bool {
 			}
 		}
 	}
-	if !this.PreviousStore.EqualVT(that.PreviousStore) {
+	if !this.AdoptionToken.EqualVT(that.AdoptionToken) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1361,7 +1358,7 @@ func (this *NodeDescriptor) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *PreviousStore) EqualVT(that *PreviousStore) bool {
+func (this *AdoptionToken) EqualVT(that *AdoptionToken) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1370,14 +1367,14 @@ func (this *PreviousStore) EqualVT(that *PreviousStore) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
-	if this.BootId != that.BootId {
+	if this.ProcessId != that.ProcessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *PreviousStore) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*PreviousStore)
+func (this *AdoptionToken) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AdoptionToken)
 	if !ok {
 		return false
 	}
@@ -2487,6 +2484,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if !this.LogPosition.EqualVT(that.LogPosition) {
 		return false
 	}
+	if this.ConfiguredClusterId != that.ConfiguredClusterId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3251,8 +3251,8 @@ func (m *NodeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PreviousStore != nil {
-		size, err := m.PreviousStore.MarshalToSizedBufferVT(dAtA[:i])
+	if m.AdoptionToken != nil {
+		size, err := m.AdoptionToken.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3291,16 +3291,6 @@ func (m *NodeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.IsAddressReused {
-		i--
-		if m.IsAddressReused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if len(m.Location) > 0 {
 		i -= len(m.Location)
@@ -3365,7 +3355,7 @@ func (m *NodeDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *PreviousStore) MarshalVT() (dAtA []byte, err error) {
+func (m *AdoptionToken) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3378,12 +3368,12 @@ func (m *PreviousStore) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *PreviousStore) MarshalToVT(dAtA []byte) (int, error) {
+func (m *AdoptionToken) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *PreviousStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *AdoptionToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3395,9 +3385,9 @@ func (m *PreviousStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BootId != 0 {
+	if m.ProcessId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessId))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -5152,6 +5142,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfiguredClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfiguredClusterId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.LogPosition != nil {
 		size, err := m.LogPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6859,9 +6857,6 @@ func (m *NodeDescriptor) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsAddressReused {
-		n += 2
-	}
 	if m.HasReturnedStore {
 		n += 2
 	}
@@ -6878,15 +6873,15 @@ func (m *NodeDescriptor) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.PreviousStore != nil {
-		l = m.PreviousStore.SizeVT()
+	if m.AdoptionToken != nil {
+		l = m.AdoptionToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *PreviousStore) SizeVT() (n int) {
+func (m *AdoptionToken) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6895,7 +6890,7 @@ func (m *PreviousStore) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
-	if m.BootId != 0 {
+	if m.ProcessId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -7691,6 +7686,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.LogPosition != nil {
 		l = m.LogPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfiguredClusterId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8556,26 +8554,6 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Location = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAddressReused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAddressReused = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasReturnedStore", wireType)
@@ -8704,7 +8682,7 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptionToken", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8731,10 +8709,10 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.PreviousStore == nil {
-				m.PreviousStore = &PreviousStore{}
+			if m.AdoptionToken == nil {
+				m.AdoptionToken = &AdoptionToken{}
 			}
-			if err := m.PreviousStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AdoptionToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8760,7 +8738,7 @@ func (m *NodeDescriptor) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PreviousStore) UnmarshalVT(dAtA []byte) error {
+func (m *AdoptionToken) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8783,10 +8761,10 @@ func (m *PreviousStore) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PreviousStore: wiretype end group for non-group")
+			return fmt.Errorf("proto: AdoptionToken: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PreviousStore: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AdoptionToken: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8801,13 +8779,13 @@ func (m *PreviousStore) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
 			}
-			m.BootId = 0
+			m.ProcessId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -13994,6 +13972,16 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredClusterId", wireType)
+			}
+			m.ConfiguredClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfiguredClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17574,26 +17562,6 @@ func (m *NodeDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Location = stringValue
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAddressReused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAddressReused = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasReturnedStore", wireType)
@@ -17722,7 +17690,7 @@ func (m *NodeDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 13:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptionToken", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17749,10 +17717,10 @@ func (m *NodeDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.PreviousStore == nil {
-				m.PreviousStore = &PreviousStore{}
+			if m.AdoptionToken == nil {
+				m.AdoptionToken = &AdoptionToken{}
 			}
-			if err := m.PreviousStore.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.AdoptionToken.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -17778,7 +17746,7 @@ func (m *NodeDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *PreviousStore) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *AdoptionToken) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -17801,10 +17769,10 @@ func (m *PreviousStore) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: PreviousStore: wiretype end group for non-group")
+			return fmt.Errorf("proto: AdoptionToken: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: PreviousStore: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: AdoptionToken: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -17819,13 +17787,13 @@ func (m *PreviousStore) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessId", wireType)
 			}
-			m.BootId = 0
+			m.ProcessId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -23046,6 +23014,16 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfiguredClusterId", wireType)
+			}
+			m.ConfiguredClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfiguredClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
