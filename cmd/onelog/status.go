@@ -46,12 +46,23 @@ func newStatusCommand() *cobra.Command {
 		} else {
 			err = printStatus(command.OutOrStdout(), status)
 		}
-		if err == nil && *check && !status.Healthy {
-			return errors.New("cluster is not healthy")
+		if err != nil || !*check {
+			return err
 		}
-		return err
+		return checkHealth(command.ErrOrStderr(), status)
 	}
 	return command
+}
+
+// checkHealth writes the problems that pass the check to diagnostics, because a script often discards the report.
+func checkHealth(diagnostics io.Writer, status *cluster.Status) error {
+	if !status.Healthy {
+		return errors.New("cluster is not healthy")
+	}
+	for _, problem := range status.Health.Problems {
+		fmt.Fprintln(diagnostics, "Warning:", escapeText(problem.Summary))
+	}
+	return nil
 }
 
 func newTable(output io.Writer) *tabwriter.Writer {

@@ -39,3 +39,14 @@ func TestPrintStatus_NamesShardsWhoseTimeIsAheadAndByHowMuch(t *testing.T) {
 	require.Contains(t, output, "shard time is ahead of the clocks")
 	require.Contains(t, output, "7 (24h0m0s) 2 (1m1s)")
 }
+
+func TestCheckHealth_PassesWithAWarningIfOneZoneHasAMajority(t *testing.T) {
+	status := &cluster.Status{Shards: []cluster.ShardStatus{{ID: 1, Placement: []uint32{1, 2, 3}}}}
+	for index, zone := range []string{"a", "a", "b"} {
+		status.Nodes = append(status.Nodes, cluster.NodeStatus{ID: uint32(index + 1), Zone: zone, State: "active"})
+	}
+	require.Contains(t, formatStatus(t, status), `The loss of zone "a" stops 1 shard`)
+	var diagnostics strings.Builder
+	require.NoError(t, checkHealth(&diagnostics, status))
+	require.Equal(t, "Warning: the cluster does not survive the loss of one zone\n", diagnostics.String())
+}

@@ -86,26 +86,33 @@ func describeNodes(nodes []NodeStatus, singular, plural string) string {
 	return formatNodeIDs(ids) + " " + plural
 }
 
+func containsAny(message string, texts ...string) bool {
+	return slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(message, text) })
+}
+
+// isPollTimeout also recognizes the timeout of a handshake, at which gRPC closes the connection itself.
+func isPollTimeout(err error) bool {
+	return status.Code(err) == codes.DeadlineExceeded ||
+		containsAny(err.Error(), "i/o timeout", "deadline exceeded", "within timeout", "use of closed network connection")
+}
+
 // describePollFailure explains why the node at address has returned no status. gRPC reports every
 // failure of a connection as Unavailable, and keeps only the text of its cause.
 func describePollFailure(address string, err error) string {
 	failure := status.Convert(err)
 	message := failure.Message()
-	containsAny := func(texts ...string) bool {
-		return slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(message, text) })
-	}
 	switch {
-	case failure.Code() == codes.DeadlineExceeded || containsAny("i/o timeout", "deadline exceeded", "within timeout"):
+	case isPollTimeout(err):
 		return fmt.Sprintf("%s does not answer, so the node is paused, overloaded, powered off or cut off", address)
 	case failure.Code() != codes.Unavailable:
 		return message
-	case containsAny("connection refused"):
+	case containsAny(message, "connection refused"):
 		return fmt.Sprintf("%s refuses connections, so the process does not run", address)
-	case containsAny("no route to host", "network is unreachable"):
+	case containsAny(message, "no route to host", "network is unreachable"):
 		return fmt.Sprintf("the network has no route to %s", address)
-	case containsAny("no such host", "produced zero addresses", "server misbehaving"):
+	case containsAny(message, "no such host", "produced zero addresses", "server misbehaving"):
 		return fmt.Sprintf("the host name of %s does not resolve", address)
-	case containsAny("EOF", "connection reset", "broken pipe", "closed network connection", "goaway"):
+	case containsAny(message, "EOF", "connection reset", "broken pipe", "goaway"):
 		return fmt.Sprintf("%s has closed the connection, as a node does when it exits", address)
 	}
 	if _, cause, isTransportError := strings.Cut(message, `desc = "`); isTransportError {

@@ -83,13 +83,15 @@ func (r *RepairProgress) listProblems() []Problem {
 	if r.CopyCount > 0 {
 		summary = describeNodes(r.nodes, "is receiving replicas", "are receiving replicas")
 	}
-	timeLeft := "The time left is unknown until there is progress"
-	if r.SecondsLeft > 0 {
-		timeLeft = "About " + formatTimeLeft(r.SecondsLeft) + " left"
+	detail := fmt.Sprintf("Current replicas: %d of %d (%d%%).", r.CurrentCount, r.PlacedCount, 100*r.CurrentCount/r.PlacedCount)
+	if r.CopyCount > 0 {
+		detail += fmt.Sprintf(" Still to copy from other nodes: %d.", r.CopyCount)
 	}
-	detail := fmt.Sprintf("%d of %s are current (%d%%), %d are to be copied from other nodes, and %d catch up. %s",
-		r.CurrentCount, formatCount(r.PlacedCount, "replica"), 100*r.CurrentCount/r.PlacedCount,
-		r.CopyCount, r.getRemainingCount()-r.CopyCount, timeLeft)
+	if r.SecondsLeft > 0 {
+		detail += " Time left: about " + formatTimeLeft(r.SecondsLeft) + "."
+	} else {
+		detail += " Time left: unknown until there is progress."
+	}
 	return []Problem{{Severity: SeverityDegraded, Summary: summary, Details: []string{detail}}}
 }
 

@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -98,7 +95,7 @@ func (p *poller) pollNodes(ctx context.Context) Sample {
 	survey := takeSurvey(ctx, p.client.Connections, p.client.GetTopology(), getStatus)
 	p.client.offerTopology(survey.Topology)
 	for id, err := range survey.Failures {
-		if status.Code(err) == codes.DeadlineExceeded {
+		if isPollTimeout(err) {
 			p.timeouts[survey.GetAddress(id)] = err
 		}
 	}

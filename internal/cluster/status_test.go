@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func summarizeEditedStatuses(edit func(statuses map[uint32]*nodev1.NodeStatus)) 
 	survey := &Survey{Topology: &nodev1.Topology{ReplicaCount: 3}, Statuses: make(map[uint32]*nodev1.NodeStatus), Failures: make(map[uint32]error)}
 	membership := &nodev1.Membership{Version: 1, NextReplicaId: 4}
 	for id := uint32(1); id <= 3; id++ {
-		descriptor := &nodev1.NodeDescriptor{Id: id, StoreId: uint64(id)}
+		descriptor := &nodev1.NodeDescriptor{Id: id, StoreId: uint64(id), ClientAddress: fmt.Sprintf("n%d:1", id)}
 		survey.Topology.Nodes = append(survey.Topology.Nodes, descriptor)
 		survey.Topology.Shards = append(survey.Topology.Shards, &nodev1.Placement{NodeIds: []uint32{1, 2, 3}})
 		membership.Members = append(membership.Members, &nodev1.Member{ReplicaId: uint64(id), NodeId: id, StoreId: uint64(id)})

@@ -5,8 +5,11 @@
 package monitoring_test
 
 import (
+	"flag"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -18,10 +21,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
+
+var screenshotDirectory = flag.String("screenshots", "", "absolute path of a directory for an image of each verdict")
 
 // browserTab records what its page requests, and the errors that the browser reports.
 type browserTab struct {
@@ -61,6 +67,48 @@ func openBrowserTab(t *testing.T) *browserTab {
 	return tab
 }
 
+func openStatusPage(t *testing.T, nodes *clustertest.Cluster, nodeID uint32) *browserTab {
+	tab := openBrowserTab(t)
+	require.NoError(t, tab.page.Navigate("http://"+nodes.GetNodes()[nodeID-1].HTTPAddress+"/"))
+	require.NoError(t, tab.page.WaitLoad())
+	return tab
+}
+
+func (b *browserTab) usePhoneScreen() {
+	require.NoError(b.t, b.page.SetViewport(&proto.EmulationSetDeviceMetricsOverride{Width: 375, Height: 667, DeviceScaleFactor: 2, Mobile: true}))
+}
+
+// waitForVerdict waits until the page and the status command show the same headline, which matches pattern and has severity.
+func (b *browserTab) waitForVerdict(nodes *clustertest.Cluster, severity cluster.Severity, pattern string) {
+	b.t.Helper()
+	colors := map[cluster.Severity]string{
+		cluster.SeverityOK: "rgb(143, 211, 168)", cluster.SeverityDegraded: "rgb(245, 200, 76)", cluster.SeverityCritical: "rgb(197, 34, 31)",
+	}
+	b.waitForText("#verdict", pattern)
+	require.EventuallyWithT(b.t, func(c *assert.CollectT) {
+		output, diagnostics, checkErr := nodes.RunCommand("status", "--check")
+		verdict, err := b.page.Eval(`() => { const e = document.querySelector("#verdict"); return [e.innerText, getComputedStyle(e).backgroundColor] }`)
+		require.NoError(c, err)
+		headline := verdict.Value.Get("0").Str()
+		require.Regexp(c, pattern, headline)
+		require.Equal(c, colors[severity], verdict.Value.Get("1").Str())
+		require.Contains(c, output, "\n"+headline+"\n", diagnostics)
+		require.Equal(c, severity == cluster.SeverityOK, checkErr == nil, diagnostics)
+		require.NotContains(c, output, "rpc error")
+	}, devtest.GetTimeout(b.t), 100*time.Millisecond)
+	b.saveScreenshot()
+}
+
+// saveScreenshot has no effect without -screenshots.
+func (b *browserTab) saveScreenshot() {
+	if *screenshotDirectory == "" {
+		return
+	}
+	image, err := b.page.Screenshot(false, nil)
+	require.NoError(b.t, err)
+	require.NoError(b.t, os.WriteFile(filepath.Join(*screenshotDirectory, fmt.Sprintf("%s-%d.png", b.t.Name(), time.Now().UnixMilli())), image, 0o600))
+}
+
 // waitForText waits until the visible text of the first element of selector matches pattern.
 func (b *browserTab) waitForText(selector, pattern string) {
 	b.t.Helper()
@@ -88,12 +136,11 @@ func (b *browserTab) waitForExpression(expression string) {
 	devtest.WaitUntil(b.t, expression, func() bool { return b.evaluateCondition(expression) })
 }
 
-func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
+func TestExternalStatusPage_FollowsLoadAndShowsNamesAsText(t *testing.T) {
+	t.Parallel()
 	const markup = `<b>&amp;"'</b>`
 	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 8, ServerArguments: []string{"--cluster-name", markup}})
-	tab, baseURL := openBrowserTab(t), "http://"+nodes.GetNodes()[0].HTTPAddress+"/"
-	require.NoError(t, tab.page.Navigate(baseURL))
-	require.NoError(t, tab.page.WaitLoad())
+	tab, baseURL := openStatusPage(t, nodes, 1), "http://"+nodes.GetNodes()[0].HTTPAddress+"/"
 	tab.waitForText("#verdict", "^Writes work, and no node")
 	tab.waitForText("#cluster-name", "^"+markup+"$")
 	tab.waitForText("#write-rate", "^0$")
@@ -108,13 +155,6 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 	tab.waitForText("#hot-shards tbody tr", "3 of 3")
 	load.Stop()
 
-	require.NoError(t, nodes.Kill(3))
-	tab.waitForText("#verdict", "^Writes work, but node 3 .* is down; the cluster survives no more node failures")
-	tab.waitForText("#ready-nodes", "^2 of 3$")
-	tab.waitForText("#nodes tbody tr", `^3\s(?s:.*)unreachable`)
-	require.NoError(t, nodes.Pause(2))
-	tab.waitForText("#verdict", "^Writes are refused on all shards: nodes 2 and 3 are down")
-
 	tab.mutex.Lock()
 	assert.Empty(t, tab.failures)
 	assert.Contains(t, tab.requestedURLs, baseURL+"assets/status.js")
@@ -122,14 +162,6 @@ func TestExternalStatusPage_FollowsLoadAndFailuresInABrowser(t *testing.T) {
 		assert.True(t, strings.HasPrefix(url, baseURL), url)
 	}
 	tab.mutex.Unlock()
-
-	require.NoError(t, nodes.Kill(1))
-	tab.waitForText("#stale", "does not answer")
-	for id := range uint32(3) {
-		require.NoError(t, nodes.Restart(id+1))
-	}
-	tab.waitForText("#verdict", "^Writes work, and no node")
-	tab.waitForText("#stale", "^$")
 
 	empty, err := nodes.AddNode(devtest.NewContext(t))
 	require.NoError(t, err)

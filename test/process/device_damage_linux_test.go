@@ -1,14 +1,11 @@
 package process_test
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
-	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -25,33 +22,11 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// loopScript keeps a new file system mounted until its input ends, so no mount outlives a killed test.
-const loopScript = `truncate -s 256M "$1.image" && mkfs.ext4 -q "$1.image" && mkdir "$1" && mount -o loop "$1.image" "$1" && echo mounted && read -r`
-
-// loopDevice is a file system in a mount namespace of its own. A change of its image bypasses the page cache of its files.
-type loopDevice struct{ imagePath, mountPath string }
-
-func mountLoopDevice(t *testing.T) loopDevice {
-	mountPoint := filepath.Join(t.TempDir(), "disk")
-	script := exec.Command("unshare", "--mount", "bash", "-c", loopScript, "loop", mountPoint)
-	script.Stderr = os.Stderr
-	input, err := script.StdinPipe()
-	require.NoError(t, err)
-	output, err := script.StdoutPipe()
-	require.NoError(t, err)
-	if err = script.Start(); err == nil {
-		t.Cleanup(func() { _, _ = input.Close(), script.Wait() })
-		_, err = bufio.NewReader(output).ReadString('\n')
-	}
-	if err != nil {
-		t.Skipf("cannot mount a loop device, which needs root: %v", err)
-	}
-	return loopDevice{mountPoint + ".image", fmt.Sprintf("/proc/%d/root%s", script.Process.Pid, mountPoint)}
-}
+type loopDevice struct{ devtest.LoopDevice }
 
 // visitFiles skips a file that a running node has just removed.
 func (d loopDevice) visitFiles(t *testing.T, visit func(*os.File)) {
-	require.NoError(t, filepath.WalkDir(d.mountPath, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(d.MountPath, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			if file, err := os.Open(path); err == nil {
 				defer file.Close()
@@ -68,7 +43,7 @@ func (d loopDevice) damageValue(t *testing.T, value []byte) {
 		_, err := new(bytes.Buffer).ReadFrom(file)
 		require.NoError(t, err)
 	})
-	image, err := os.OpenFile(d.imagePath, os.O_RDWR, 0)
+	image, err := os.OpenFile(d.ImagePath, os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer image.Close()
 	info, err := image.Stat()
@@ -104,7 +79,7 @@ func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 	for name, isFlushed := range map[string]bool{"log": false, "table": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			devices := []loopDevice{mountLoopDevice(t), mountLoopDevice(t), mountLoopDevice(t)}
+			devices := []loopDevice{{devtest.MountLoopDevice(t)}, {devtest.MountLoopDevice(t)}, {devtest.MountLoopDevice(t)}}
 			options := devcluster.Options{NodeCount: 4, ReplicaCount: 4, ShardCount: 1, ServerArguments: []string{"--log-segment-size", "64KiB"}}
 			if isFlushed {
 				options.ServerArguments = flushingArguments
@@ -113,7 +88,7 @@ func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 			nodeIDs := c.predictPlacement(1, 3)
 			c.applyToNodes(c.Terminate, nodeIDs...)
 			for index, device := range devices {
-				directory, movedDirectory := c.GetDataDirectory(nodeIDs[index]), filepath.Join(device.mountPath, "data")
+				directory, movedDirectory := c.GetDataDirectory(nodeIDs[index]), filepath.Join(device.MountPath, "data")
 				require.NoError(t, os.CopyFS(movedDirectory, os.DirFS(directory)))
 				require.NoError(t, os.RemoveAll(directory))
 				require.NoError(t, os.Symlink(movedDirectory, directory))

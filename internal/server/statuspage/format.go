@@ -63,7 +63,6 @@ func formatPageURL(httpAddress string) template.URL {
 func getFormatters() template.FuncMap {
 	return template.FuncMap{
 		"formatBytes":      humanize.IBytes,
-		"formatDuration":   formatDuration,
 		"formatPercentile": formatPercentile,
 		"formatCount":      func(count int) string { return humanize.Comma(int64(count)) },
 		"formatRate":       func(rate float64) string { return humanize.Comma(int64(math.Round(rate))) },
