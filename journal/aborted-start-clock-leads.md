@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # An aborted start invalidated the clock leads
 
 **Found by** an independent check by a model. The bug was never released.

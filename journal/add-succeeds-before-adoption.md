@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # `node add` succeeded before a new disk was adopted
 
 **Found by** an independent check by a model of [the earlier fix](fleet-commands-succeed-early.md). A drained node was down for longer than `--replacement-delay`, and started with an empty directory. `node add` exited with 0 while it was `dead` and empty.

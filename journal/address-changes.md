@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # Intact nodes that cannot return at other addresses
 
 An independent check by a model found these on real processes. None lost a write.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: commands
+status: current
+---
 # Deadlines of the admin client
 
 ## Problem

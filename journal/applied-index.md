@@ -1,3 +1,8 @@
+---
+kind: decision
+area: architecture
+status: current
+---
 # Where the applied index lives
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: security
+status: current
+---
 # Roles in certificates, checked at the first node
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # The baseline
 
 The tag `baseline` is `2f631901cc2bdcb8f2acf207cb36455bcfe39fcd`. It runs `payments` for 5 minutes on 45 nodes and 1,500 shards

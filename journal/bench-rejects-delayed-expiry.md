@@ -1,3 +1,8 @@
+---
+kind: bug
+area: performance
+status: current
+---
 # `bench` reported wrong answers on a correct, recovered cluster
 
 **Found by** an independent check by a model of [the fixed expiry delay](recover-after-replacement-shortens-ttl.md), on real processes. It was a regression of that change.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # Repairs that failed, or stalled other keys
 
 **Found by** independent checks by a model, on real processes.

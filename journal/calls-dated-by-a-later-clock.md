@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A clock that was a few seconds ahead let a repeat apply again
 
 **Found by** an independent check by a model, on processes with an adjustable wall clock. Format version 4 has it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A node without cluster time dated a call by its wall clock
 
 **Found by** an independent check by a model, on processes with an adjustable wall clock. Format version 4 has it.

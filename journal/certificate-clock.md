@@ -1,3 +1,8 @@
+---
+kind: bug
+area: security
+status: current
+---
 # A step of the wall clocks refused every TLS connection
 
 **Found by** an independent check by a model, which set the wall clocks of five real processes back by two days.

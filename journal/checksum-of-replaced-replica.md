@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # `verify` removed a healthy replica after `recover`
 
 **Found by** an independent check by a model, in a random sequence of commands on real processes, once in about 30 recoveries. Release 1e4daa5 has the bug too.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: client
+status: current
+---
 # A chunked PUT in HTTP/1.0 stored an empty value
 
 An independent check by a model sent this malformed request, got 200, and found the key's value empty. `net/http` drops `Transfer-Encoding` from an HTTP/1.0 request and reports a length of 0, so a handler

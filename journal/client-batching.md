@@ -1,3 +1,8 @@
+---
+kind: decision
+area: client
+status: current
+---
 # Batching requests on client streams
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: client
+status: current
+---
 # The data path retries until the caller's deadline
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: client
+status: current
+---
 # Client failover without retry storms
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: client
+status: current
+---
 # The framed client protocol
 
 A gRPC stream crosses three goroutines in each direction, and an event loop cannot serve it. The framed protocol carries the same batches with

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: identity
+status: current
+---
 # One cluster per client
 
 ## Problem

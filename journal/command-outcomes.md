@@ -1,3 +1,8 @@
+---
+kind: decision
+area: commands
+status: current
+---
 # Outcomes and files of commands
 
 ## Output that fails after a change

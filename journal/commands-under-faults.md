@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # `backup`, `export` and `verify` failed although every shard served
 
 **Found by** independent checks by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: commands
+status: current
+---
 # The server did not start in common environments
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A comparison left a live majority without a leader
 
 An independent check by a model found five waits after a reboot that nothing ended. This code protects against old disks, so each change has its argument here.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: testing
+status: current
+---
 # Consensus as a package of its own, with a simulator
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: fleet
+status: current
+---
 # Control plane: polling cost and scale
 
 ## Problem

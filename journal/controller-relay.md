@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # One cut link blocked a repair
 
 An independent check by a model cut the link between the metadata leader and the leader of the data shards, and emptied a third node. That node was not rebuilt within 60 s.

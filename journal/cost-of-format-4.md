@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # What the fixes of format version 4 cost
 
 Commits `1e4daa5` and `997c0c5` ran alternately, three times each, on one idle host: `payments` on 45 nodes with 1,500 shards and 1 million accounts, for 8 s after 15 s of warm-up.

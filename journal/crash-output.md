@@ -1,3 +1,8 @@
+---
+kind: bug
+area: monitoring
+status: current
+---
 # A fatal error hung on a full standard error
 
 **Found by** an independent check by a model, which sent SIGABRT to a node whose standard error was a full pipe. The process neither served nor exited, so no supervisor restarted it.

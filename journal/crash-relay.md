@@ -1,3 +1,8 @@
+---
+kind: bug
+area: monitoring
+status: current
+---
 # A fatal error hung on a full socket
 
 **Found by** an independent check by a model. After SIGABRT, a node whose standard error was a full socket neither served nor exited.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # With three replicas, one cut link blocked a rebuild
 
 An independent check by a model emptied one of three nodes, and cut its link to the leader or to the follower. All shards kept two voters and a learner for as long as the link was cut.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: open
+---
 # A restarted voter does not rejoin while its link to the leader is cut
 
 This bug is open. An independent check by a model cut the link between a leader and one of four followers, and restarted that follower. It was not ready after 50 s, although it reached the three other nodes.

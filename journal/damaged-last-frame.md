@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A damaged last frame passed as a torn write
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: damage
+status: current
+---
 # Damaged replicas
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # Data beyond memory
 
 ## Problem

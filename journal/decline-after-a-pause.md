@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A write applied after a paused node had declined its repeat
 
 **Found by** an independent check by a model, on real processes of format version 4.

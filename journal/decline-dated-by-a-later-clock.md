@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A repeat within its retention ended as unknown
 
 **Found by** an independent check by a model, with a history checker and clocks up to 9 s apart.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A write applied after its repeat was declined
 
 An independent check by a model found this on real processes. The fix for [late requests](late-requests.md) caused it, and no release has it.

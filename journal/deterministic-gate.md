@@ -1,3 +1,8 @@
+---
+kind: decision
+area: testing
+status: current
+---
 # A gate that gives the same answer every time
 
 CI refused three submissions in a row, each for one different test that had passed locally. Fixing such tests [one by one](intermittent-tests.md) had not converged: about 1,500 package runs

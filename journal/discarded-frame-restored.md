@@ -1,3 +1,8 @@
+---
+kind: bug
+area: storage
+status: current
+---
 # A start restored a frame that an earlier start had discarded
 
 **Found by** an independent check by a model, on real processes, before the [parity](damaged-last-frame.md#parity) was released.

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # Double logging on real clusters
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # A drain skipped the limit of replicas per node
 
 **Found by** an independent check by a model, as a lead. It was not shown on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # A drain ignores its timeout while a destination's disk is full
 
 **Found by** an independent check by a model, on real processes. Release 504bdeb has the bug too.

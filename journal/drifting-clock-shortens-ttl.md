@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A clock that drifts behind shortened TTLs
 
 **Found by** the author of [an earlier fix](opposite-clocks.md), by reading. A script on real processes confirmed it.

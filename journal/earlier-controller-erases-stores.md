@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A rebuilt node of an earlier release erased the kept stores
 
 **Found by** an independent check by a model, on real processes.

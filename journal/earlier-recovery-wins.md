@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # An earlier recovery erased a later one
 
 **Found by** an independent check by a model of commit 651ab25.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # TTLs ended early
 
 **Found by** an independent check by a model, on real processes.

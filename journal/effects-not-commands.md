@@ -1,3 +1,8 @@
+---
+kind: decision
+area: architecture
+status: current
+---
 # The log holds effects, not commands
 
 ## Problem

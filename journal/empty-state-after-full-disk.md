@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # After a full disk, a node panicked at every start
 
 Seed 260135 of the random fault simulation found this. A node panicked in `setMembership` while it opened its store. The code is the same in the release of format 4. It was not reproduced with real processes.

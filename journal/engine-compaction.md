@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # Ingestion against conventional batches, and level sizing
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # Running Pebble without a WAL, and without letting it end the process
 
 ## Problem

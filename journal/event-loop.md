@@ -1,3 +1,8 @@
+---
+kind: decision
+area: performance
+status: current
+---
 # The event loop, and the tail that remains
 
 Figures are single runs on 45 nodes at 250,000 writes/s, as p50 / p99 in ms. `2de53b0` and `b390c81` have the variants behind environment variables.

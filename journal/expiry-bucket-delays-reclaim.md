@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: open
+---
 # Full disks stay full until an expiry bucket ends
 
 **Found by** an independent check by a model, beside [the delay by an outage](outage-delays-reclaim.md). Without any fault, records with a TTL of 560 s kept the disks full for 38 s after their expiry.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # The expiry delay grew with each removed voter
 
 **Found by** an independent check by a model of 8e677c3, on real processes with shifted clocks. That commit has introduced it.

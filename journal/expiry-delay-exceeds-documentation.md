@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # The expiry delay of a recovery applied in undocumented cases
 
 **Found by** an independent check by a model of [the fixed expiry delay](recover-after-replacement-shortens-ttl.md), on real processes.

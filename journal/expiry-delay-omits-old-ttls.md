@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A change of voters still shortened the TTLs of format versions 1 to 3
 
 **Found by** an independent check by a model of 8e677c3, on real processes with shifted clocks, in 2 of 2 runs.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # An export had an expiry that no import accepts
 
 **Found by** an independent check by a model, from reading, and then confirmed on real processes.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: consensus
+status: current
+---
 # Failover in 400 ms
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # Checking the promises on real processes, and checking the checks
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # The controller erased the only copy of acknowledged writes
 
 **Found by** an independent check by a model.

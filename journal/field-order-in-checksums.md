@@ -1,3 +1,8 @@
+---
+kind: bug
+area: formats
+status: current
+---
 # New fields changed the checksum of a shard's state between releases
 
 **Found by** an independent check by a model, on real processes. No release has it.

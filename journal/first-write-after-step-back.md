@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # Wrong clocks caused outages after they were corrected
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # `node drain` and `node add` succeeded without their effect
 
 **Found by** an independent check by a model. A drain exited with 0 and left all 33 replicas on its node, after their destination had become `dead`. `node add` exited with 0 for an empty directory at a dead node's address, which only `node replace` accepts.

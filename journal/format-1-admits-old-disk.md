@@ -1,3 +1,8 @@
+---
+kind: bug
+area: formats
+status: current
+---
 # Format version 1 admitted an old disk after the upgrade
 
 An independent check by a model repeated the scenario of the [outdated marker](outdated-marker.md) with a directory from a rolling upgrade from release 1.0.0. All five nodes then ran the new release, but one was always down,

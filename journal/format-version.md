@@ -1,3 +1,8 @@
+---
+kind: decision
+area: formats
+status: current
+---
 # The cluster's format version
 
 **Problem.** Several fixes write entries, records and memberships that release 1.0.0 misreads, and a cluster upgrades one node at a time.

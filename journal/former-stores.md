@@ -1,3 +1,8 @@
+---
+kind: decision
+area: identity
+status: current
+---
 # Stores that leave a node and return
 
 ## Problem

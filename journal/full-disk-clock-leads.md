@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # A full disk lost the clock leads
 
 **Found by** the author of [the previous fix](aborted-start-clock-leads.md), who listed it as a limit without reproducing it. The simulation then showed it, and a second case.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: space
+status: current
+---
 # Full disks
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: performance
+status: current
+---
 # When a worker's cycle ends
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A held batch without a timeout applied again
 
 **Found by** an independent check by a model, with raw frames on real processes.

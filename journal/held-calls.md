@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A held call applied again after a step back
 
 **Found by** the author of [the previous fix](call-age.md), by reading. `test/repro/held_call_applies_after_step_back.py` then showed it on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # The Go client's first batch was not measured
 
 **Found by** the author of [held calls](held-calls.md), and listed there as a remainder.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: formats
+status: current
+---
 # A restarted node decoded HTTP as format version 1
 
 An independent check by a model found this in recorded histories. In six restarts per run, 139 repeats of an applied conditional write got a final

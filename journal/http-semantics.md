@@ -1,3 +1,8 @@
+---
+kind: decision
+area: client
+status: current
+---
 # HTTP identities, conditions and hosts
 
 ## Problem

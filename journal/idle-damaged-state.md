@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # An idle replica did not replace its damaged state
 
 **Found by** a model that read the code of the [salvage without a state](salvage-without-state.md). The simulation reproduced it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A repeated recovery ignored two kinds of fenced store
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # An import skipped the lines that a recovery had lost
 
 **Found by** an independent check by a model, on real processes of 504bdeb.

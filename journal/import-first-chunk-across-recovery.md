@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # An import resumed its first chunk after a recovery
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # An imported idempotency record crashed each leader
 
 An independent check by a model set `Error.reason` to 99 in an exported result, imported it, and repeated the request. The leader used the reason as an array index and panicked.

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # Independent check on separate machines
 
 A model that wrote none of the code listed the promises of the design and of `docs/`, recorded client histories under real faults, and checked them.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # `inspect` called an intact store damaged after a crash during `recover`
 
 **Found by** an independent check by a model, on real processes. Release a6236d2 has it too.

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # The cost of unary gRPC and HTTP
 
 ## Problem

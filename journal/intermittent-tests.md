@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # Tests that failed without a defect
 
 This first attempt fixed the tests one by one, and CI refused the next submission too. [deterministic-gate.md](deterministic-gate.md) has what replaced it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # An interrupted init
 
 ## Problem

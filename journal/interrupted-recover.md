@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # An interrupted recovery lost later writes
 
 **Found by** an independent check by a model. Three of five nodes hung. `recover` stored its fence on node 1 only, because node 2 crashed, and was interrupted. Node 1 went down, the other

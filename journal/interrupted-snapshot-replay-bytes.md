@@ -1,3 +1,8 @@
+---
+kind: bug
+area: storage
+status: current
+---
 # `replay_bytes` after an interrupted snapshot
 
 **Found by** seed 822090 of the simulation, at `a55c8b4`. Release `a6236d2` has the same bug.

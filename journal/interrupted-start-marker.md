@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A crash during a start discarded the marker
 
 **Found by** an independent check by a model, on five processes and with signals only.

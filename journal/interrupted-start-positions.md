@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # An interrupted start excluded unloaded replicas from repairs
 
 **Found by** an independent check by a model of [the repair from unloaded replicas](unloaded-repair-sources.md), on real processes.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: damage
+status: current
+---
 # An I/O error is no evidence of corruption
 
 ## Problem

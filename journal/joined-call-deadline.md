@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A repeat got the response for another call's retry deadline
 
 **Found by** a model that read the code. A unit test shows it; it was not run on real processes.

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # The store's label failed the test that lists its files
 
 **Found by** an independent check by a model, which ran `TestEngine_WritesNoWALFileAndNoUnflushedValue`.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # Damaged sources at different indexes did not complete a repair
 
 **Found by** an independent check by a model, under random faults on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: monitoring
+status: current
+---
 # Health checks passed while voters waited for snapshots
 
 **Found by** an independent check by a model. Two of five nodes were paused until the log was truncated, and resumed without a restart. During their snapshots, `status --check` and `/readyz` succeeded. The stop of a third node then failed 32 of 32 writes.

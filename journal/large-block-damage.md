@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # One flipped bit stalled or stopped a node
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: performance
+status: current
+---
 # Large values
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # The controller erased a named node with the last readable copy of a record
 
 **Found by** an independent check by a model, on real processes. It was a regression of [the wait for every unreachable node](unnamed-unreachable-node.md), which was undone. The guards below remain for nodes that the operator names.

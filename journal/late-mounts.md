@@ -1,3 +1,8 @@
+---
+kind: decision
+area: identity
+status: current
+---
 # A volume that is mounted while the node runs
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # A late answer made the controller replace a store that had returned
 
 **Found by** fault seed 609413. A node ran with an empty directory during a partition, and then with its own again. The cluster was healthy when the controller adopted the empty directory, 2 s after that was gone, and condemned the intact store. No write was lost.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A late request applied again
 
 An independent check by a model found four forms of this, each with a retention of a few seconds.

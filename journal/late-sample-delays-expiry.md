@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A late clock sample lengthened all TTLs of a shard
 
 **Found by** the simulation, with seed 603050 on release 504bdeb.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A write started seconds after its timeout
 
 An independent check by a model sent 1,000 transactions with large results and a deadline of 200 ms. Up to 262 started after it, by up to 2.3 s. Their callers had been told "unknown", so no answer was wrong.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: fleet
+status: current
+---
 # Leader placement
 
 ## Problem

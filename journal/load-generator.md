@@ -1,3 +1,8 @@
+---
+kind: decision
+area: performance
+status: current
+---
 # The load generator
 
 The generator shares 32 cores with 45 servers, so it has about 1 µs per request. It must also verify every answer,

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A node's local attempt escaped the limit of half of the retention
 
 An independent check by a model upgraded only the leader of a cluster of release 1.0.0, stalled its followers, and paused it for 38 s. Ten HTTP credits with a retention of 5 s each applied twice, in 3 of 3 runs.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # `export X` deleted an existing `X.lock`
 
 **Found by** an independent check by a model, from the code.

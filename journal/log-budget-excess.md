@@ -1,3 +1,8 @@
+---
+kind: bug
+area: storage
+status: current
+---
 # The log beyond its budgets
 
 **Found by** an independent check by a model, which also noted that the simulation allowed four segments above each budget. That was half of the replay budget of the random schedules.

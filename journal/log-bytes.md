@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # The log's bytes, its growth and its budgets
 
 ## Problem

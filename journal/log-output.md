@@ -1,3 +1,8 @@
+---
+kind: decision
+area: monitoring
+status: current
+---
 # The server's log output
 
 ## Problem

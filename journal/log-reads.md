@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # Log store: the index and catch-up reads
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # Log store: recovery, truncation and moving entries aside
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # Log store: the write path
 
 ## Problem

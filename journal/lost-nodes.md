@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # Nodes that a recovery declared lost kept serving
 
 **Found by** an independent check by a model, in three forms. In each, the lost nodes answered linearizable reads with old values, and acknowledged writes that the cluster lacks.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: open
+---
 # One shard without a copy prevented the recovery of all others
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # 2,000 clients
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # Mutations that their tests no longer detected
 
 After the fixes of format version 4, CI reported two mutations as undetected. I did not trace why their simulations now pass.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: open
+---
 # A repair by merged pages ignores the snapshot rate
 
 **Found by** an independent check by a model, on real processes. It came with the [merge of pages](overlapping-damage.md), and is open.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: commands
+status: current
+---
 # Input that was silently misread
 
 An independent check by a model found four inputs that were applied with another meaning than their author's.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A marker after membership changes that its replica has missed
 
 A marker needs handshakes with a majority of the replica's own membership, and only an active replica learns of a later one. Independent checks by a model found two bugs in that, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: fleet
+status: current
+---
 # Moves that raise the quorum, depend on one zone, or never end
 
 An independent check by a model found six faults of the controller on real processes. None lost a write.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: monitoring
+status: current
+---
 # Metrics and the status page
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A recovery from an earlier release's backup ended a TTL early
 
 **Found by** an independent check by a model of [the fixed expiry delay](recover-after-replacement-shortens-ttl.md), on real processes.

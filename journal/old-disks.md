@@ -1,3 +1,8 @@
+---
+kind: decision
+area: identity
+status: current
+---
 # Old disks and copied directories
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # An old disk of an only voter served beside outdated nodes
 
 This is what remained of [a find](old-only-voter.md) of an independent check by a model. R's directory was copied at a replica count of 1. The count rose to 3 while X was down, all nodes stopped, and R started with the copy beside X.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # An old disk of an only voter answered reads
 
 An independent check by a model copied R's directory at a replica count of 1 and a balance of 5. The count rose to 5 and the balance to 10. X was rebuilt while R was down, the three others stopped,

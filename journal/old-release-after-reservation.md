@@ -1,3 +1,8 @@
+---
+kind: bug
+area: formats
+status: current
+---
 # An empty node of an older release joined after the format version was reserved
 
 **Found by** an independent check by a model, which replaced a node between the two steps that raise the format version.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # One client blocked a node for all others
 
 An independent check by a model found two single requests that did that.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # Intact data was unusable once only fenced stores remained
 
 **Found by** a model that reviewed the [retention of fenced stores](fenced-writes-erased.md).

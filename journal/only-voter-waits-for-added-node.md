@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: open
+---
 # A cluster of one node waits for a node that has never voted
 
 **Found by** an independent check by a model, on real processes. The first added node failed before it had a replica, and node 1 restarted. All shards stopped, and `node remove` failed. `trust-disks` ended the wait.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # Clocks on both sides of cluster time shortened a TTL
 
 **Found by** an independent check by a model, by reading. A script on real processes confirmed it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # An outage kept full disks full after their records had expired
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A marker that was counted in an outdated membership
 
 An independent check by a model lost a write on real processes, without any cut link. The old directory of R had the voters R, A and B. The shard grew to five with X and D, and R ran on a second machine while A was down.

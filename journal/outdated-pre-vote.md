@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # The rejection of an old pre-vote delayed a failover
 
 **Found by** `TestFailover_DelaysNoWriteBeyondTheLimitOfItsFault`, which failed in 20 of 21 runs without the replay overlay. CI's schedule passed. The first of five faults took up to 212 ms after a kill, and 577 ms after a silent fault.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # Overlapping damaged blocks were not repaired
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # Three losses after recoveries on both sides of a partition
 
 **Found by** an independent check by a model of the [first fix](earlier-recovery-wins.md), on real processes. Commit 651ab25 erases the other side in all three.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: overload
+status: current
+---
 # Overload: a bound on the delay, deadlines and fair shares
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: overload
+status: current
+---
 # Reproducing the failures under overload
 
 Earlier benchmarks had shown [elections with large values](large-values.md), a [collapse with 2,000 clients](separate-machines.md) and one [rebuild that did not finish](rebuild.md).

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: overload
+status: current
+---
 # Overload: bounding the queue by its own speed
 
 This describes the first limiter. [`overload-delay.md`](overload-delay.md) has the one that replaced it.

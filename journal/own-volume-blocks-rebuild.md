@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # A node was not rebuilt beside its own volume
 
 **Found by** an independent check by a model, on real processes. The [refusal to erase another store's volume](rebuild-erases-other-volume.md) caused it, and no release has it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # The page cache hid damage from the check before an erasure
 
 **Found by** an independent check by a model, from the code of the [previous fix](verification-misses-cached-damage.md).

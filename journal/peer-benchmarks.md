@@ -1,3 +1,8 @@
+---
+kind: decision
+area: performance
+status: current
+---
 # Driving the peers
 
 A ratio to a peer is only meaningful with the same requests, checks and accounting. The peers therefore implement the

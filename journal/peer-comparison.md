@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # OneLog against Dragonboat and etcd
 
 The targets are twice Dragonboat's saturation at half its CPU per write. **Both hold on 5 nodes. On 45 nodes the CPU

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: fleet
+status: current
+---
 # Placement: copysets by wrap-around, rebalancing by affinity
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # The plan of many recovered shards exceeded a record
 
 **Found by** an independent check by a model, from the code. It was not run on real processes.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: architecture
+status: current
+---
 # Prior art: what OneLog takes and rejects
 
 The statements about other systems come from a survey made before the project. **None was re-verified for this entry**, papers were known from their abstracts only, and upstream defaults may have changed. Sources are GitHub repositories, with a path or an issue number, unless they are URLs.

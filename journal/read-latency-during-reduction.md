@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: fleet
+status: current
+---
 # A lower replica count does not stall reads
 
 **Suspicion.** One run of `bench` at saturation had a read p99 of 14.7 s during `set-replicas`, against 0.18 s on release 504bdeb. The [checksums before a reduction](reduction-erases-intact-replicas.md) were the first guess.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: monitoring
+status: current
+---
 # A node that cannot forward stays ready
 
 ## How it showed

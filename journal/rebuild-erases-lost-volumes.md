@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A rebuild erased the volumes of a lost store
 
 **Found by** an independent check by a model, on real processes, in three of three runs.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # A rebuild erased the `log/` or `tables/` volume of another cluster
 
 **Found by** an independent check by a model, on real processes.

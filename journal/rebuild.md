@@ -1,3 +1,8 @@
+---
+kind: decision
+area: fleet
+status: current
+---
 # Snapshots: catching up under load, and the rebuild rate
 
 ## Problem 1: a transfer that outlasts the retention

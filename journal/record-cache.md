@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # The record cache
 
 ## Problem

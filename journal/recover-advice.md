@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # Two errors of `recover` left the operator without a next step
 
 **Found by** an independent check by a model.

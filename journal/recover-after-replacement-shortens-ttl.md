@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A recovery shortened TTLs after empty nodes had replaced the lost ones
 
 **Found by** an independent check by a model of [the previous fix](recover-shortens-ttl.md), on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # `recover` and `restore` left a cluster that did not serve
 
 **Found by** independent checks by a model, on real processes. Most of these commands exited with 0.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A recovery dropped a pending replica count
 
 **Found by** an independent check by a model. `set-replicas 5` was accepted by a cluster with three replicas, and the metadata group lost its majority during the copies.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # An expired record returned after a recovery
 
 **Found by** an independent check by a model of [the fixed expiry delay](recover-after-replacement-shortens-ttl.md), on real processes. It was a regression of that change.

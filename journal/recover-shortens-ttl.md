@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A recovery shortened TTLs
 
 **Found by** an independent check by a model, by reading. A script on real processes confirmed it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A recovery discarded newer data that it had
 
 **Found by** an independent check by a model, in three forms.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: recovery
+status: current
+---
 # Recovery from a lost majority
 
 ## Which entries to keep

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A repeated recovery guessed which history had writes
 
 **Found by** an independent check by a model of commit d7ede18, which showed three losses of acknowledged writes on real processes. Its reports were lost, so the

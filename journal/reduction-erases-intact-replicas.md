@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A lower replica count erased the last readable copies of a record
 
 **Found by** an independent check by a model, on real processes. 504bdeb has the bug.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # A refused removal blocked the drain of full nodes
 
 **Found by** an independent check by a model of [the earlier fix](removal-beside-stalled-voters.md). After `set-replicas 3` beside two full disks of five, a drain of those nodes never ended, although three empty nodes had been added.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # Expired certificates let a stray endpoint win
 
 ## How it showed

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # A node that only a relay reached was never replaced
 
 An independent check by a model cut all links of one of six nodes, except that to one follower. The node received no entry, but was still an active voter after 80 s, with a replacement delay of 30 s and a spare node.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # A removal ignored the leader's own full disk
 
 **Found by** an independent check by a model of [the earlier fix](removal-beside-stalled-voters.md). Two of five disks were just below their reserve, so their nodes still led. After `set-replicas 3`, 11 of 32 puts failed with `disk_full`.

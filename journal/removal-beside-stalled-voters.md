@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # A removal left a majority that took no writes
 
 **Found by** an independent check by a model. Two of five disks were full, and `set-replicas 3` removed a healthy voter. About 23 of 32 writes failed from then on, and no further change could commit. Two voters that waited for snapshots had the same effect.

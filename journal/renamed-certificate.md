@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A session write across a renamed certificate
 
 An independent check by a model lost the response of an increment, gave the client a certificate with another common name, and let it retry. The balance was 2, in 3 of 3 runs.

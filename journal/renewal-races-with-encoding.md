@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A renewal raced with the encoding of an earlier attempt
 
 **Found by** reading. No real process has shown it.

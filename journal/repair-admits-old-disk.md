@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # The repair of an old directory made its marker count
 
 **Found** [on paper](outdated-marker.md#what-the-argument-does-not-cover), and then shown on real processes by an independent check by a model. Format version 4 has the bug too.

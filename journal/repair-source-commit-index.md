@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # An intact replica could not repair one that was not loaded
 
 **Found by** an independent check by a model, on real processes. Format version 4 has the bug too.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A repaired voter that had missed only writes completed no bare majority
 
 **Found** as the cost of [the fix for repaired old disks](repair-admits-old-disk.md), and shown by its script.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A repeat with a longer retention applied again
 
 An independent check by a model wrote with a retention of 3 s, repeated the write at once without naming one, and cut the client off for 36 s. Its retry applied again, in 3 of 3 runs.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: commands
+status: current
+---
 # A repeated flag replaced the first
 
 **Found by** an independent check by a model, on real processes of 504bdeb.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # `node replace` succeeded for a kept store
 
 **Found by** an independent check by a model, from the code.

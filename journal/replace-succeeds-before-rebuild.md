@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # `node replace` succeeded although the node was not rebuilt
 
 **Found by** an independent check by a model, on real processes.

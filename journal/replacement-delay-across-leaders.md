@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # Each new metadata leader restarted the replacement delay
 
 **Found by** an independent check by a model, which restarted the metadata leader every 14 s while a node was down, with a delay of 20 s.

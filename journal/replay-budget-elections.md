@@ -1,3 +1,8 @@
+---
+kind: bug
+area: storage
+status: current
+---
 # Elections and membership changes exceeded the replay budget
 
 **Found by** seed 250016 of the simulation, which exceeded a budget of 512 KiB by 5%, and by the flush lag test. Without its allowance of two blocks per term and membership, that test failed with 5 of 32 values of `REPLAY_SEED`, by up to 98 KB.

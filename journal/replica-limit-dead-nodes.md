@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # The limit of replicas per node counted dead nodes
 
 **Found by** an independent check by a model, on real processes of 504bdeb.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # Session tables and catch-up caches were outside the memory budget
 
 **Found by** an independent check by a model, on real processes with many replicas per node.

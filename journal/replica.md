@@ -1,3 +1,8 @@
+---
+kind: decision
+area: consensus
+status: current
+---
 # Driving the Raft library for thousands of groups
 
 ## Problem

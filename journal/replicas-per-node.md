@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # `init` accepted a cluster that could not serve
 
 **Found by** an independent check by a model. Three idle nodes with two workers each never became healthy with 20,000 replicas per node. With 5,000 they took 3 s.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: consensus
+status: current
+---
 # Replication streams
 
 ## Problem

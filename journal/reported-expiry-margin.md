@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # The manual understated the margin of a TTL
 
 **Found by** an independent check by a model: under faults, three reported expiry times were 36 to 54 ms later than the 0.01% of `docs/api.md` allows.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A request that waited across a pause was dated too late
 
 **Found by** an independent check by a model, of the fix in [late-requests.md](late-requests.md).

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: overload
+status: current
+---
 # Memory and connections of clients
 
 ## Problem

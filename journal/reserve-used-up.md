@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # Full disks had no exit
 
 **Found by** independent checks by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A restart of a majority shortened TTLs
 
 **Found by** the author of [the previous fix](early-expiry.md). That fix gave a test a milder fault, and left the case as a known issue.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # A restart let a voter's removal pass beside full disks
 
 **Found by** an independent check by a model, on real processes, in three of three runs.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # A restarted node called its own cluster's ID wrong
 
 An independent check by a model repeated a debit, with `OneLog-Cluster-ID`, at a node whose peers were down, and got 421 `wrong_cluster`. A caller does not retry that, and may take it for "not applied".

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # The restoration of copysets panicked without an active node
 
 An independent check by a model found this by fuzzing `RestoreCopysets`. It was not seen in a running cluster, and no release has that function.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: backup
+status: current
+---
 # Two restores of a backup with a future date reused versions
 
 **Found by** an independent check by a model, as a lead from reading. A unit test confirmed it.

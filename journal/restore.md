@@ -1,3 +1,8 @@
+---
+kind: decision
+area: backup
+status: current
+---
 # Resuming a restore
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # Retention ran down while no caller could repeat
 
 An independent check by a model found three forms of this.

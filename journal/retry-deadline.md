@@ -1,3 +1,8 @@
+---
+kind: decision
+area: retries
+status: current
+---
 # A retry that outlasts the retention
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # An old copy of a former store serves
 
 ## How it showed

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: fleet
+status: current
+---
 # A dead node that returns behind a relay stays dead
 
 An independent check by a model let one of six nodes be replaced, and started it again with its link to the controller cut. Another node then failed, and all shards stayed a replica short.

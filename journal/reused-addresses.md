@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # An old cluster adopts the empty node of another
 
 ## How it showed

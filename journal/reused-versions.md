@@ -1,3 +1,8 @@
+---
+kind: bug
+area: client
+status: current
+---
 # Reused versions
 
 An independent check by a model found four ways in which a version named two contents, or an export could not be imported.

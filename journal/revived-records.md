@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A step back revived expired records on idle shards
 
 **Found by** an independent check by a model, on real processes that had started with their wall clocks an hour ahead.

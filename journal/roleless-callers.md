@@ -1,3 +1,8 @@
+---
+kind: bug
+area: security
+status: current
+---
 # A certificate without a role could exhaust a node
 
 An independent check by a model found three ways.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: security
+status: current
+---
 # Gaps in roles, the audit log and file modes
 
 An independent check by a model found these.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: formats
+status: current
+---
 # A rollback after a salvage without a state condemns the store
 
 **Found by** an independent check by a model of [that salvage](salvage-without-state.md), on real processes, in 4 of 4 runs.

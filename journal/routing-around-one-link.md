@@ -1,3 +1,8 @@
+---
+kind: bug
+area: client
+status: current
+---
 # Requests that did not route around one fault
 
 An independent check by a model found these on real processes.

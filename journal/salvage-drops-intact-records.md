@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # The salvage dropped intact records
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # An unreadable state stopped all shards of a node
 
 **Found by** an independent check by a model. One flipped bit hit the state of a shard that no peer could repair. After 50 to 70 MB of writes to other shards, level 0 was full and every shard was throttled. Format version 4 has the fault too.

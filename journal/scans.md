@@ -1,3 +1,8 @@
+---
+kind: decision
+area: storage
+status: current
+---
 # Scans over hash-table memtables
 
 ## Problem

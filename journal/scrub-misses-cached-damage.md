@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # The scrub missed damage in cached tables, and in those without records
 
 **Found by** a model that looked for the [mistake of the check before an erasure](page-cache-hides-damage.md) elsewhere.

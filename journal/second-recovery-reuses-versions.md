@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A second recovery reused record versions
 
 **Found by** an independent check by a model of commit 651ab25.

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # Scale and zone loss on separate machines
 
 ## Problem

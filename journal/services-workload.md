@@ -1,3 +1,8 @@
+---
+kind: decision
+area: performance
+status: current
+---
 # The services workload
 
 `payments` uses one client, sessions and independent requests. A load with hundreds of clients, idempotency keys and dependent steps

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: retries
+status: current
+---
 # Session responses that do not fit in memory
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: fleet
+status: current
+---
 # Moving shards by load
 
 ## Problem

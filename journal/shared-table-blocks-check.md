@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A damaged table of several shards blocked the check before an erasure
 
 **Found by** an independent check by a model, from the code of the [check](verification-misses-cached-damage.md).

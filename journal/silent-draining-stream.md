@@ -1,3 +1,8 @@
+---
+kind: bug
+area: client
+status: current
+---
 # The Go client kept a draining stream that had become silent
 
 **Found by** an independent check by a model of the [fix for held calls without a timeout](held-call-without-timeout.md), on real processes.

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # What the simulation found
 
 Five bugs, all fixed. Each has a test in `internal/testkit/sim`. None broke linearizability or exactly-once; two expired records early, and three left a shard

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # Simulation seeds: exact replay, and the seeds that have failed
 
 CI refused a submission for `TestDrain_ThatShrinksTheMetadataGroupLeavesNoPlaceholder`, which had passed locally. A seed fixed a simulation's inputs but not its schedule, so a rare failure could

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: testing
+status: current
+---
 # Simulation
 
 SIGKILL keeps the page cache, so tests on real processes say nothing about where the syncs are. They also cover few interleavings per minute. The

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # The slew shortened TTLs
 
 **Found by** the author of [the previous fix](early-expiry.md), who left it as a known issue.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A large message never finished on a slow link
 
 An independent check by a model read a page of 4 MB, and wrote a transaction of that size, over a link of 16 Mbit/s. Each needs 2.1 s. Both failed after 30 s and 57 MiB. A forwarding node did the same at 8 Mbit/s.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # One slow flush stopped every shard of its worker
 
 **Found by** an independent check by a model, on five processes. On three of them, reads of one shard's table files took 20 s.

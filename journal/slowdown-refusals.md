@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # A slowdown failed requests long before their deadline
 
 **Found by** the [runs with stalled disks](client-deadlines.md), in 2 of 9. A script showed it: a node forwards 200 puts per second with a timeout of 60 s,

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A snapshot overwrites a diverged replica
 
 ## How it showed

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A snapshot waited for a peer that was known to be down
 
 An independent check by a model paused a follower while a restarted node pulled a snapshot from it. With one more node down, the shard took no write for 24 s. A paused receiver likewise held a source's

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # Reboots set cluster time back repeatedly
 
 **Found by** an independent check by a model, with random reboots. It was a regression of the [clock leads](restart-advances-clock.md), and was never released.

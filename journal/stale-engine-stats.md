@@ -1,3 +1,8 @@
+---
+kind: bug
+area: monitoring
+status: current
+---
 # An older refresh overwrote the engine's statistics
 
 **Found by** repeated runs of the engine's crash tests without the replay overlay. Their assertion on `ReusedBytes` failed in 2 of 1,500.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # Stale host names
 
 ## Problem

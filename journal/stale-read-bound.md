@@ -1,3 +1,8 @@
+---
+kind: decision
+area: time
+status: current
+---
 # The age bound of stale reads
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A record returned after a stale read had found it expired
 
 **Found by** the author of the fix for idle shards, who left it as a known issue.

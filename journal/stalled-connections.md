@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # Many stalled connections, and a blocked worker
 
 ## Probation for new connections

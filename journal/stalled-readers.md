@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # Connections that read nothing delayed other clients' large reads
 
 **Found by** an independent check by a model. 1,000 connections each requested 1 MiB eight times and read nothing. Then 19 of 20 reads of another client failed at their deadline of 5 s.

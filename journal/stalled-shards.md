@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # Several stalled shards throttled their worker
 
 **Found by** an independent check by a model. With three shards whose flushes failed, each small write to a fourth waited for a flush of its own.

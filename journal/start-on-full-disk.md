@@ -1,3 +1,8 @@
+---
+kind: bug
+area: space
+status: current
+---
 # A start failed on a disk that obsolete tables had filled
 
 **Found by** a model that followed a lead: a start fails with 0 bytes free.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # The wall clock of a starting node ended TTLs
 
 **Found by** an independent check by a model, on processes with an adjustable wall clock. Format version 4 has it.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: consensus
+status: current
+---
 # Followers that append without the Raft library
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A call from before a step back applied again
 
 **Found by** an independent check by a model, on processes with an adjustable wall clock.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # One endpoint of another cluster wins during a stall
 
 ## How it showed

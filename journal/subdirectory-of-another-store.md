@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # One start with another store's `log/` or `tables/` destroyed a store
 
 **Found by** a model that checked, on real processes, whether [exchanged volumes](unmounted-volumes.md#what-remains) can lose a write.

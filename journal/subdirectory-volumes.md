@@ -1,3 +1,8 @@
+---
+kind: decision
+area: identity
+status: current
+---
 # A node with `log/` or `tables/` on its own volume
 
 An independent check by a model damaged such a node. It was never rebuilt, and with `tables/` as the volume it exited at every start with `device or resource busy`.

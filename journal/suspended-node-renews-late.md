@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A suspended node renewed a retry deadline too late
 
 **Found by** an independent check by a model, from reading. It was confirmed in a unit test only, because one process's monotonic clock cannot be stopped on a shared machine.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A suspension before the first retry deadline applied a write again
 
 **Found by** an independent check by a model, on a real process whose monotonic clock it had set back during a pause.

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # Why the p99 rises after the first minutes
 
 ## Problem

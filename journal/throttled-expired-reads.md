@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # A throttled shard refused reads of expired records
 
 **Found by** an independent check by a model, on five processes of which three had stalled flushes.

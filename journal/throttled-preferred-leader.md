@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # A preferred leader never got its shard while all replicas were throttled
 
 **Found by** fault seed 607248. Another node won the first election, and still led after two minutes without any fault.

@@ -1,3 +1,8 @@
+---
+kind: decision
+area: overload
+status: current
+---
 # A shard that cannot flush
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # One running node did not keep a large cluster's time
 
 **Found by** an independent check by a model, on 30 real processes whose wall clocks were 25 hours ahead.

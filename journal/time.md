@@ -1,3 +1,8 @@
+---
+kind: decision
+area: time
+status: current
+---
 # Time under wrong clocks
 
 ## Problem

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: storage
+status: current
+---
 # A torn write of a padded value counted as a certain loss
 
 **Found by** an independent check by a model, on real processes, before the [parity](damaged-last-frame.md#parity) was released.

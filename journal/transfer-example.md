@@ -1,3 +1,8 @@
+---
+kind: bug
+area: client
+status: current
+---
 # The transfer example created and stranded money
 
 An independent check by a model found both.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: overload
+status: current
+---
 # An overload with gaps in its arrivals was never limited
 
 **Found by** an independent check by a model.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: consensus
+status: current
+---
 # A leader that could not serve kept its shards, and looked healthy
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # A rebuild erased a volume that only earlier releases had used
 
 **Found by** an independent check by a model, on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A replica that is not loaded was no source of a repair
 
 **Found by** an independent check by a model, on real processes. Format version 4 has the bug too.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: identity
+status: current
+---
 # Nodes that restart in turn without their volumes
 
 ## How it showed

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # A recovery left an unreachable node unfenced
 
 **Found by** an independent check by a model of [the fix for overlapping recoveries](overlapping-recoveries.md), on real processes.

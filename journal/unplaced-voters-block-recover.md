@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: open
+---
 # A repeated `recover` was refused after `node add`
 
 **Found by** an independent check by a model, in one of 24 random sequences of commands on real processes.

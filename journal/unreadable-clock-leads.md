@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # An unreadable block of the clock leads stopped every start
 
 **Found by** a model that read [the previous fix](full-disk-clock-leads.md). The bug was never released.

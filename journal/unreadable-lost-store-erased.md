@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: current
+---
 # The controller erased a lost store that returned unreadable
 
 **Found by** an independent check by a model of [the fix for fenced writes](fenced-writes-erased.md), on real processes.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # An unreadable copy of the MANIFEST stopped every start
 
 **Found by** an independent check by a model, as a lead from reading. A test on the simulated disk confirmed it.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # The replay budget after a start with an unreadable state
 
 **Found by** the simulation, in 8 of 20,000 seeds: 50442, 52046, 58755, 60421, 60787, 61780, 62979 and 65254. An independent check by a model noted that they were missing from `fixedSeeds`.

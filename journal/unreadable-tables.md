@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A bad sector made a leader's keys unavailable
 
 **Found by** an independent check by a model, which made `pread64` of one table return EIO on real processes.

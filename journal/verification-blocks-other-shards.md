@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # One shard's failed check delayed the reduction of all others
 
 **Found by** an independent check by a model, on real processes. The [check before a reduction](reduction-erases-intact-replicas.md) caused it, and no release has it.

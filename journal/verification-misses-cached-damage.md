@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # The check before an erasure missed damage that only a restart reads
 
 **Found by** an independent check by a model, on real processes, after the [first fix](reduction-erases-intact-replicas.md).

@@ -1,3 +1,8 @@
+---
+kind: check
+area: testing
+status: current
+---
 # The test of a repeated vote intercepted another sync
 
 **Found by** CI. `TestVote_IsNotRepeatedInOneTermAfterPowerLoss` failed before its power loss, because the voter's term had not risen.

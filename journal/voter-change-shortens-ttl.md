@@ -1,3 +1,8 @@
+---
+kind: bug
+area: time
+status: current
+---
 # A change of voters shortened TTLs
 
 **Found by** an independent check by a model, on processes with an adjustable wall clock.

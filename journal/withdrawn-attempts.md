@@ -1,3 +1,8 @@
+---
+kind: bug
+area: retries
+status: current
+---
 # A refused attempt counted as unknown
 
 **Found by** `TestClockStep_RepeatsNoPaymentAndFailsNoClient`, which failed in 4 of 12 runs, and in 2 of 12 with a trace of the client.

@@ -1,3 +1,8 @@
+---
+kind: measurement
+area: performance
+status: current
+---
 # Where the write path's CPU goes
 
 `group-commit.md` has the method and its noise. Figures are single runs of `payments` at 45 nodes unless stated.

@@ -1,3 +1,8 @@
+---
+kind: bug
+area: recovery
+status: open
+---
 # Writes during a repeated recovery leave a shard short of replicas (open)
 
 **Found by** an independent check by a model, on real processes.

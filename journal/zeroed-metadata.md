@@ -1,3 +1,8 @@
+---
+kind: bug
+area: damage
+status: current
+---
 # A zeroed metadata file condemned the store
 
 **Found by** an independent check by a model.

@@ -1,0 +1,303 @@
+# Journal
+
+Each entry records a problem, the options with their numbers, and what failed, as they were when it was written.
+The [manual](../README.md#manual) describes the present. `go run ./tools/journal` writes this index from the
+[headers of the entries](../CONTRIBUTING.md#the-journal).
+
+## Decisions
+
+| Area | Entry | Status |
+|---|---|---|
+| architecture | [Where the applied index lives](applied-index.md) | current |
+| architecture | [The log holds effects, not commands](effects-not-commands.md) | current |
+| architecture | [Prior art: what OneLog takes and rejects](prior-art.md) | current |
+| backup | [Import and export](import-export.md) | current |
+| backup | [Resuming a restore](restore.md) | current |
+| client | [Batching requests on client streams](client-batching.md) | current |
+| client | [The data path retries until the caller's deadline](client-deadlines.md) | current |
+| client | [Client failover without retry storms](client-failover.md) | current |
+| client | [The framed client protocol](client-protocol.md) | current |
+| client | [HTTP identities, conditions and hosts](http-semantics.md) | current |
+| commands | [Deadlines of the admin client](admin-deadlines.md) | current |
+| commands | [Outcomes and files of commands](command-outcomes.md) | current |
+| consensus | [Failover in 400 ms](failover.md) | current |
+| consensus | [Driving the Raft library for thousands of groups](replica.md) | current |
+| consensus | [Replication streams](replication-streams.md) | current |
+| consensus | [Slow nodes](slow-nodes.md) | current |
+| consensus | [Followers that append without the Raft library](steady-followers.md) | current |
+| damage | [Damaged replicas](damaged-replicas.md) | current |
+| damage | [An I/O error is no evidence of corruption](io-errors.md) | current |
+| fleet | [Control plane: polling cost and scale](control-plane-scale.md) | current |
+| fleet | [Leader placement](leader-placement.md) | current |
+| fleet | [Moves that raise the quorum, depend on one zone, or never end](moves.md) | current |
+| fleet | [Placement: copysets by wrap-around, rebalancing by affinity](placement.md) | current |
+| fleet | [Snapshots: catching up under load, and the rebuild rate](rebuild.md) | current |
+| fleet | [The quorum during a repair](repair-quorum.md) | current |
+| fleet | [Repair, moves and recovery](repair.md) | current |
+| fleet | [Moving shards by load](shard-swaps.md) | current |
+| formats | [Format 5: all new fields at once, and a canonical checksum](format-5.md) | current |
+| formats | [The cluster's format version](format-version.md) | current |
+| identity | [One cluster per client](cluster-discovery.md) | current |
+| identity | [Stores that leave a node and return](former-stores.md) | current |
+| identity | [A volume that is mounted while the node runs](late-mounts.md) | current |
+| identity | [An empty node names its cluster](nodes-name-their-cluster.md) | current |
+| identity | [Old disks and copied directories](old-disks.md) | current |
+| identity | [A node with `log/` or `tables/` on its own volume](subdirectory-volumes.md) | current |
+| identity | [No rebuild erases an unlabeled volume](unlabeled-volumes-are-kept.md) | current |
+| monitoring | [The server's log output](log-output.md) | current |
+| monitoring | [Metrics and the status page](observability.md) | current |
+| overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
+| overload | [Overload: bounding the queue by its own speed](overload.md) | current |
+| overload | [Memory and connections of clients](request-memory.md) | current |
+| overload | [A shard that cannot flush](throttling.md) | current |
+| performance | [The event loop, and the tail that remains](event-loop.md) | current |
+| performance | [When a worker's cycle ends](group-commit.md) | current |
+| performance | [Large values](large-values.md) | current |
+| performance | [The load generator](load-generator.md) | current |
+| performance | [Driving the peers](peer-benchmarks.md) | current |
+| performance | [The services workload](services-workload.md) | current |
+| recovery | [Recovery from a lost majority](recover.md) | current |
+| retries | [A retry that outlasts the retention](retry-deadline.md) | current |
+| retries | [Session responses that do not fit in memory](session-records.md) | current |
+| security | [Roles in certificates, checked at the first node](authorization.md) | current |
+| space | [Reclaiming expired records](expiry.md) | current |
+| space | [Full disks](full-disks.md) | current |
+| storage | [Ingestion against conventional batches, and level sizing](engine-compaction.md) | current |
+| storage | [The cost of a lookup](engine-lookups.md) | current |
+| storage | [Running Pebble without a WAL, and without letting it end the process](engine-pebble.md) | current |
+| storage | [The log's bytes, its growth and its budgets](log-bytes.md) | current |
+| storage | [Log store: the index and catch-up reads](log-reads.md) | current |
+| storage | [Log store: recovery, truncation and moving entries aside](log-recovery.md) | current |
+| storage | [Log store: the write path](log-write-path.md) | current |
+| storage | [The record cache](record-cache.md) | current |
+| storage | [Scans over hash-table memtables](scans.md) | current |
+| testing | [Consensus as a package of its own, with a simulator](consensus-simulator.md) | current |
+| testing | [A gate that gives the same answer every time](deterministic-gate.md) | current |
+| testing | [Simulation](simulation.md) | current |
+| time | [The age bound of stale reads](stale-read-bound.md) | current |
+| time | [Time under wrong clocks](time.md) | current |
+
+## Measurements
+
+| Area | Entry | Status |
+|---|---|---|
+| fleet | [A lower replica count does not stall reads](read-latency-during-reduction.md) | current |
+| overload | [Reproducing the failures under overload](overload-reproduction.md) | current |
+| performance | [The baseline](baseline.md) | current |
+| performance | [What the fixes of format version 4 cost](cost-of-format-4.md) | current |
+| performance | [Data beyond memory](data-size.md) | current |
+| performance | [Double logging on real clusters](double-logging.md) | current |
+| performance | [The cost of unary gRPC and HTTP](interfaces.md) | current |
+| performance | [2,000 clients](many-clients.md) | current |
+| performance | [OneLog against Dragonboat and etcd](peer-comparison.md) | current |
+| performance | [Scale and zone loss on separate machines](separate-machines.md) | current |
+| performance | [Why the p99 rises after the first minutes](table-writes.md) | current |
+| performance | [Where the write path's CPU goes](write-path-cpu.md) | current |
+
+## Checks
+
+| Area | Entry | Status |
+|---|---|---|
+| testing | [Checking the promises on real processes, and checking the checks](fault-checks.md) | current |
+| testing | [Independent check on separate machines](independent-check.md) | current |
+| testing | [Tests that failed without a defect](intermittent-tests.md) | current |
+| testing | [The store's label failed the test that lists its files](label-fails-file-list-test.md) | current |
+| testing | [Mutations that their tests no longer detected](masked-mutations.md) | current |
+| testing | [What the simulation found](simulation-findings.md) | current |
+| testing | [Simulation seeds: exact replay, and the seeds that have failed](simulation-seeds.md) | current |
+| testing | [The test of a repeated vote intercepted another sync](vote-test-intercepts-other-sync.md) | current |
+
+## Bugs
+
+| Area | Entry | Status |
+|---|---|---|
+| backup | [`backup`, `export` and `verify` failed although every shard served](commands-under-faults.md) | current |
+| backup | [An export had an expiry that no import accepts](export-beyond-year-9999.md) | current |
+| backup | [An import skipped the lines that a recovery had lost](import-across-recovery.md) | current |
+| backup | [An import resumed its first chunk after a recovery](import-first-chunk-across-recovery.md) | current |
+| backup | [An imported idempotency record crashed each leader](imported-result-crash.md) | current |
+| backup | [`export X` deleted an existing `X.lock`](lock-deletes-file.md) | current |
+| backup | [Two restores of a backup with a future date reused versions](restore-of-a-future-backup.md) | current |
+| client | [A chunked PUT in HTTP/1.0 stored an empty value](chunked-http10-put.md) | current |
+| client | [Reused versions](reused-versions.md) | current |
+| client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
+| client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
+| client | [The transfer example created and stranded money](transfer-example.md) | current |
+| commands | [The server did not start in common environments](common-environments.md) | current |
+| commands | [Input that was silently misread](misread-input.md) | current |
+| commands | [A repeated flag replaced the first](repeated-flags.md) | current |
+| consensus | [A comparison left a live majority without a leader](comparison-waits.md) | current |
+| consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | open |
+| consensus | [A crash during a start discarded the marker](interrupted-start-marker.md) | current |
+| consensus | [A marker after membership changes that its replica has missed](missed-removal.md) | current |
+| consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | open |
+| consensus | [A marker that was counted in an outdated membership](outdated-marker.md) | current |
+| consensus | [The rejection of an old pre-vote delayed a failover](outdated-pre-vote.md) | current |
+| consensus | [A large message never finished on a slow link](slow-links.md) | current |
+| consensus | [A snapshot overwrites a diverged replica](snapshot-divergence.md) | current |
+| consensus | [A snapshot waited for a peer that was known to be down](snapshot-silent-peer.md) | current |
+| consensus | [A leader that could not serve kept its shards, and looked healthy](unfit-nodes.md) | current |
+| damage | [Repairs that failed, or stalled other keys](blocked-repairs.md) | current |
+| damage | [A damaged last frame passed as a torn write](damaged-last-frame.md) | current |
+| damage | [An idle replica did not replace its damaged state](idle-damaged-state.md) | current |
+| damage | [An interrupted start excluded unloaded replicas from repairs](interrupted-start-positions.md) | current |
+| damage | [Damaged sources at different indexes did not complete a repair](lagging-repair-sources.md) | current |
+| damage | [One flipped bit stalled or stopped a node](large-block-damage.md) | current |
+| damage | [A repair by merged pages ignores the snapshot rate](merged-repair-rate.md) | open |
+| damage | [Overlapping damaged blocks were not repaired](overlapping-damage.md) | current |
+| damage | [The page cache hid damage from the check before an erasure](page-cache-hides-damage.md) | current |
+| damage | [A lower replica count erased the last readable copies of a record](reduction-erases-intact-replicas.md) | current |
+| damage | [An intact replica could not repair one that was not loaded](repair-source-commit-index.md) | current |
+| damage | [A repaired voter that had missed only writes completed no bare majority](repaired-voter-blocks-majority.md) | current |
+| damage | [The salvage dropped intact records](salvage-drops-intact-records.md) | current |
+| damage | [An unreadable state stopped all shards of a node](salvage-without-state.md) | current |
+| damage | [The scrub missed damage in cached tables, and in those without records](scrub-misses-cached-damage.md) | current |
+| damage | [A damaged table of several shards blocked the check before an erasure](shared-table-blocks-check.md) | current |
+| damage | [A replica that is not loaded was no source of a repair](unloaded-repair-sources.md) | current |
+| damage | [An unreadable copy of the MANIFEST stopped every start](unreadable-manifest-copy.md) | current |
+| damage | [The replay budget after a start with an unreadable state](unreadable-state-replay.md) | current |
+| damage | [A bad sector made a leader's keys unavailable](unreadable-tables.md) | current |
+| damage | [One shard's failed check delayed the reduction of all others](verification-blocks-other-shards.md) | current |
+| damage | [The check before an erasure missed damage that only a restart reads](verification-misses-cached-damage.md) | current |
+| damage | [A zeroed metadata file condemned the store](zeroed-metadata.md) | current |
+| fleet | [`node add` succeeded before a new disk was adopted](add-succeeds-before-adoption.md) | current |
+| fleet | [One cut link blocked a repair](controller-relay.md) | current |
+| fleet | [With three replicas, one cut link blocked a rebuild](cut-link-blocks-rebuild.md) | current |
+| fleet | [A drain skipped the limit of replicas per node](drain-replica-limit.md) | current |
+| fleet | [`node drain` and `node add` succeeded without their effect](fleet-commands-succeed-early.md) | current |
+| fleet | [An interrupted init](interrupted-init.md) | current |
+| fleet | [A node that only a relay reached was never replaced](relayed-node-not-replaced.md) | current |
+| fleet | [A removal left a majority that took no writes](removal-beside-stalled-voters.md) | current |
+| fleet | [`node replace` succeeded although the node was not rebuilt](replace-succeeds-before-rebuild.md) | current |
+| fleet | [Each new metadata leader restarted the replacement delay](replacement-delay-across-leaders.md) | current |
+| fleet | [The limit of replicas per node counted dead nodes](replica-limit-dead-nodes.md) | current |
+| fleet | [`init` accepted a cluster that could not serve](replicas-per-node.md) | current |
+| fleet | [The restoration of copysets panicked without an active node](restore-copysets-panic.md) | current |
+| fleet | [A dead node that returns behind a relay stays dead](returned-node-behind-relay.md) | current |
+| formats | [New fields changed the checksum of a shard's state between releases](field-order-in-checksums.md) | current |
+| formats | [Format version 1 admitted an old disk after the upgrade](format-1-admits-old-disk.md) | current |
+| formats | [A restarted node decoded HTTP as format version 1](http-format-after-restart.md) | current |
+| formats | [An empty node of an older release joined after the format version was reserved](old-release-after-reservation.md) | current |
+| formats | [A rollback after a salvage without a state condemns the store](rollback-after-salvage.md) | current |
+| identity | [Intact nodes that cannot return at other addresses](address-changes.md) | current |
+| identity | [A late answer made the controller replace a store that had returned](late-poll-replaces-store.md) | current |
+| identity | [An old disk of an only voter served beside outdated nodes](old-only-voter-beside-outdated-nodes.md) | current |
+| identity | [An old disk of an only voter answered reads](old-only-voter.md) | current |
+| identity | [A node was not rebuilt beside its own volume](own-volume-blocks-rebuild.md) | current |
+| identity | [A rebuild erased the `log/` or `tables/` volume of another cluster](rebuild-erases-other-volume.md) | current |
+| identity | [Expired certificates let a stray endpoint win](refusing-endpoints.md) | current |
+| identity | [The repair of an old directory made its marker count](repair-admits-old-disk.md) | current |
+| identity | [A restarted node called its own cluster's ID wrong](restarted-node-denied-cluster-id.md) | current |
+| identity | [An old copy of a former store serves](returned-copies.md) | current |
+| identity | [An old cluster adopts the empty node of another](reused-addresses.md) | superseded by [nodes-name-their-cluster](nodes-name-their-cluster.md) |
+| identity | [Stale host names](stale-host-names.md) | current |
+| identity | [One endpoint of another cluster wins during a stall](stray-endpoints.md) | current |
+| identity | [One start with another store's `log/` or `tables/` destroyed a store](subdirectory-of-another-store.md) | current |
+| identity | [A rebuild erased a volume that only earlier releases had used](unlabeled-volume-erased.md) | superseded by [unlabeled-volumes-are-kept](unlabeled-volumes-are-kept.md) |
+| identity | [Nodes that restart in turn without their volumes](unmounted-volumes.md) | current |
+| monitoring | [A fatal error hung on a full standard error](crash-output.md) | current |
+| monitoring | [A fatal error hung on a full socket](crash-relay.md) | current |
+| monitoring | [Health checks passed while voters waited for snapshots](lagging-voter-health.md) | current |
+| monitoring | [A node that cannot forward stays ready](ready-without-forwarding.md) | current |
+| monitoring | [An older refresh overwrote the engine's statistics](stale-engine-stats.md) | current |
+| overload | [One client blocked a node for all others](one-client-blocks-node.md) | current |
+| overload | [Session tables and catch-up caches were outside the memory budget](replica-memory.md) | current |
+| overload | [One slow flush stopped every shard of its worker](slow-shard-flush.md) | current |
+| overload | [A slowdown failed requests long before their deadline](slowdown-refusals.md) | current |
+| overload | [Many stalled connections, and a blocked worker](stalled-connections.md) | current |
+| overload | [Connections that read nothing delayed other clients' large reads](stalled-readers.md) | current |
+| overload | [Several stalled shards throttled their worker](stalled-shards.md) | current |
+| overload | [A throttled shard refused reads of expired records](throttled-expired-reads.md) | current |
+| overload | [A preferred leader never got its shard while all replicas were throttled](throttled-preferred-leader.md) | current |
+| overload | [An overload with gaps in its arrivals was never limited](uneven-overload.md) | current |
+| performance | [`bench` reported wrong answers on a correct, recovered cluster](bench-rejects-delayed-expiry.md) | current |
+| recovery | [`verify` removed a healthy replica after `recover`](checksum-of-replaced-replica.md) | current |
+| recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | current |
+| recovery | [An earlier recovery erased a later one](earlier-recovery-wins.md) | current |
+| recovery | [The controller erased the only copy of acknowledged writes](fenced-writes-erased.md) | current |
+| recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | current |
+| recovery | [`inspect` called an intact store damaged after a crash during `recover`](inspect-compares-replaced-log.md) | current |
+| recovery | [An interrupted recovery lost later writes](interrupted-recover.md) | current |
+| recovery | [The controller erased a named node with the last readable copy of a record](last-intact-replica-erased.md) | current |
+| recovery | [Nodes that a recovery declared lost kept serving](lost-nodes.md) | current |
+| recovery | [One shard without a copy prevented the recovery of all others](lost-shard-blocks-recover.md) | open |
+| recovery | [Intact data was unusable once only fenced stores remained](only-fenced-stores-remain.md) | current |
+| recovery | [Three losses after recoveries on both sides of a partition](overlapping-recoveries.md) | current |
+| recovery | [The plan of many recovered shards exceeded a record](plan-exceeds-record.md) | current |
+| recovery | [A rebuild erased the volumes of a lost store](rebuild-erases-lost-volumes.md) | current |
+| recovery | [Two errors of `recover` left the operator without a next step](recover-advice.md) | current |
+| recovery | [`recover` and `restore` left a cluster that did not serve](recover-outages.md) | current |
+| recovery | [A recovery dropped a pending replica count](recover-replica-count.md) | current |
+| recovery | [An expired record returned after a recovery](recover-revives-expired-record.md) | current |
+| recovery | [A recovery discarded newer data that it had](recover-sources.md) | current |
+| recovery | [A repeated recovery guessed which history had writes](recovered-shard-histories.md) | current |
+| recovery | [`node replace` succeeded for a kept store](replace-kept-store.md) | current |
+| recovery | [A second recovery reused record versions](second-recovery-reuses-versions.md) | current |
+| recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | current |
+| recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | open |
+| recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
+| recovery | [Writes during a repeated recovery leave a shard short of replicas (open)](writes-split-repeated-recover.md) | open |
+| retries | [A retry that was late by a step back applied again](call-age.md) | current |
+| retries | [A clock that was a few seconds ahead let a repeat apply again](calls-dated-by-a-later-clock.md) | current |
+| retries | [A node without cluster time dated a call by its wall clock](calls-dated-by-a-wall-clock.md) | current |
+| retries | [A write applied after a paused node had declined its repeat](decline-after-a-pause.md) | current |
+| retries | [A repeat within its retention ended as unknown](decline-dated-by-a-later-clock.md) | current |
+| retries | [A write applied after its repeat was declined](decline-in-grace-period.md) | current |
+| retries | [A held batch without a timeout applied again](held-call-without-timeout.md) | current |
+| retries | [A held call applied again after a step back](held-calls.md) | current |
+| retries | [The Go client's first batch was not measured](held-first-batch.md) | current |
+| retries | [A repeat got the response for another call's retry deadline](joined-call-deadline.md) | current |
+| retries | [A late request applied again](late-requests.md) | current |
+| retries | [A write started seconds after its timeout](late-start-after-memory-wait.md) | current |
+| retries | [A node's local attempt escaped the limit of half of the retention](local-attempt-before-forwarding.md) | current |
+| retries | [A session write across a renamed certificate](renamed-certificate.md) | current |
+| retries | [A renewal raced with the encoding of an earlier attempt](renewal-races-with-encoding.md) | current |
+| retries | [A repeat shortly before the end of its retention ended as unknown (open)](repeat-near-retention-end.md) | open |
+| retries | [A repeat with a longer retention applied again](repeat-with-longer-retention.md) | current |
+| retries | [A request that waited across a pause was dated too late](request-dates-after-a-pause.md) | current |
+| retries | [Retention ran down while no caller could repeat](retention-during-outages.md) | current |
+| retries | [A call from before a step back applied again](step-back-without-rewind.md) | current |
+| retries | [A suspended node renewed a retry deadline too late](suspended-node-renews-late.md) | current |
+| retries | [A suspension before the first retry deadline applied a write again](suspension-before-first-deadline.md) | current |
+| retries | [A refused attempt counted as unknown](withdrawn-attempts.md) | current |
+| security | [A step of the wall clocks refused every TLS connection](certificate-clock.md) | current |
+| security | [A certificate without a role could exhaust a node](roleless-callers.md) | current |
+| security | [Gaps in roles, the audit log and file modes](roles-and-modes.md) | current |
+| space | [A drain ignores its timeout while a destination's disk is full](drain-to-full-disk.md) | current |
+| space | [After a full disk, a node panicked at every start](empty-state-after-full-disk.md) | current |
+| space | [Full disks stay full until an expiry bucket ends](expiry-bucket-delays-reclaim.md) | open |
+| space | [A full disk lost the clock leads](full-disk-clock-leads.md) | current |
+| space | [An outage kept full disks full after their records had expired](outage-delays-reclaim.md) | current |
+| space | [A refused removal blocked the drain of full nodes](refused-removal-blocks-drain.md) | current |
+| space | [A removal ignored the leader's own full disk](removal-beside-full-leader.md) | current |
+| space | [Full disks had no exit](reserve-used-up.md) | current |
+| space | [A restart let a voter's removal pass beside full disks](restart-permits-removal-beside-full-disks.md) | current |
+| space | [A start failed on a disk that obsolete tables had filled](start-on-full-disk.md) | current |
+| storage | [A start restored a frame that an earlier start had discarded](discarded-frame-restored.md) | current |
+| storage | [`replay_bytes` after an interrupted snapshot](interrupted-snapshot-replay-bytes.md) | current |
+| storage | [The log beyond its budgets](log-budget-excess.md) | current |
+| storage | [A refused start changed the data directory](refused-start-changed-log.md) | current |
+| storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
+| storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
+| time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
+| time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | current |
+| time | [TTLs ended early](early-expiry.md) | current |
+| time | [The expiry delay grew with each removed voter](expiry-delay-accumulates.md) | current |
+| time | [The expiry delay of a recovery applied in undocumented cases](expiry-delay-exceeds-documentation.md) | current |
+| time | [A change of voters still shortened the TTLs of format versions 1 to 3](expiry-delay-omits-old-ttls.md) | current |
+| time | [Wrong clocks caused outages after they were corrected](first-write-after-step-back.md) | current |
+| time | [A late clock sample lengthened all TTLs of a shard](late-sample-delays-expiry.md) | current |
+| time | [A recovery from an earlier release's backup ended a TTL early](old-backup-has-no-expiry-delay.md) | current |
+| time | [Clocks on both sides of cluster time shortened a TTL](opposite-clocks.md) | current |
+| time | [A recovery shortened TTLs after empty nodes had replaced the lost ones](recover-after-replacement-shortens-ttl.md) | current |
+| time | [A recovery shortened TTLs](recover-shortens-ttl.md) | current |
+| time | [The manual understated the margin of a TTL](reported-expiry-margin.md) | current |
+| time | [A restart of a majority shortened TTLs](restart-advances-clock.md) | current |
+| time | [A step back revived expired records on idle shards](revived-records.md) | current |
+| time | [The slew shortened TTLs](slew-shortens-ttl.md) | current |
+| time | [Reboots set cluster time back repeatedly](stale-clock-leads.md) | current |
+| time | [A record returned after a stale read had found it expired](stale-read-revival.md) | current |
+| time | [The wall clock of a starting node ended TTLs](starting-wall-clock.md) | current |
+| time | [One running node did not keep a large cluster's time](time-of-running-node.md) | current |
+| time | [An unreadable block of the clock leads stopped every start](unreadable-clock-leads.md) | current |
+| time | [A change of voters shortened TTLs](voter-change-shortens-ttl.md) | current |
