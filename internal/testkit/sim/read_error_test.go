@@ -35,8 +35,9 @@ func (n *simNode) getWithFailedLookup(records []storedRecord) []*onelogv1.Respon
 
 func TestReadError_BelongsOnlyToItsOwnRequest(t *testing.T) {
 	runScenario(t, newDamageOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
-		s.stopWorkload()
 		records := s.storeRecords(testedShard)
+		// The failing lookup must be one of the batch.
+		s.stopWorkload()
 		responses := s.waitUntilBalanced().leaders[testedShard].getWithFailedLookup(records)
 		require.Len(s.t, responses, len(records))
 		failureCount := 0
