@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -90,85 +89,4 @@ func appendFenceEffect(entry []byte, fence *nodev1.ImportFence, lastVersion uint
 
 func appendGraceEffect(entry []byte, bound *nodev1.GraceBound) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(append(entry, tagGrace), bound.GraceMs), bound.RetentionEndMs)
-}
-
-// entryReader iterates over the effects of an entry.
-type entryReader struct {
-	decoder   wire.Decoder
-	flags     byte
-	shardTime uint64
-	// retentionLag is valid with flagLag.
-	retentionLag int64
-	// cutNumber is valid with flagCut.
-	cutNumber uint64
-}
-
-func newEntryReader(entry []byte) entryReader {
-	reader := entryReader{decoder: wire.NewDecoder(entry)}
-	reader.flags = reader.decoder.ReadUint8()
-	reader.shardTime = reader.decoder.ReadUvarint()
-	if reader.flags&flagLag != 0 {
-		reader.retentionLag = int64(reader.decoder.ReadUint64())
-	}
-	if reader.flags&flagCut != 0 {
-		reader.cutNumber = reader.decoder.ReadUvarint()
-	}
-	if reader.flags&^(flagChecksum|flagLag|flagCut) != 0 {
-		reader.decoder.Fail()
-	}
-	return reader
-}
-
-// HasEffects reports whether an entry does more than advance shard time. An empty one does not.
-func HasEffects(entry []byte) bool {
-	reader := newEntryReader(entry)
-	return reader.decoder.Len() > 0
-}
-
-// VisitRecords passes visit the engine key and the encoded record of each change in an entry. A deletion has an empty record.
-func VisitRecords(entry []byte, visit func(key, record []byte)) error {
-	reader := newEntryReader(entry)
-	for next := new(effect); reader.readEffect(next); {
-		if next.tag == tagRecord {
-			visit(next.key, next.record)
-		}
-	}
-	return reader.getError()
-}
-
-// readEffect returns false at the end of the entry or on malformed input.
-func (r *entryReader) readEffect(next *effect) bool {
-	if r.decoder.Len() == 0 {
-		return false
-	}
-	switch next.tag = r.decoder.ReadUint8(); next.tag {
-	case tagRecord:
-		next.key, next.record = r.decoder.ReadBytes(), r.decoder.ReadBytes()
-	case tagResult:
-		next.clientID, next.sequence = r.decoder.ReadUint64(), r.decoder.ReadUvarint()
-		next.firstUnanswered = next.sequence - r.decoder.ReadUvarint()
-		next.expiresAt = r.shardTime + r.decoder.ReadUvarint()
-		next.response = r.decoder.ReadBytes()
-	case tagFence:
-		next.fence = &nodev1.ImportFence{ImportId: r.decoder.ReadUint64(), Version: r.decoder.ReadUvarint()}
-		next.lastVersion = r.decoder.ReadUvarint()
-	case tagNoFence:
-		next.fence, next.lastVersion = nil, 0
-	case tagGrace:
-		next.graceBound = &nodev1.GraceBound{GraceMs: r.decoder.ReadUvarint(), RetentionEndMs: r.decoder.ReadUvarint()}
-	case tagRequest, tagIntent, tagDecision:
-		next.message = r.decoder.ReadBytes()
-	case tagResolution, tagNoDecision:
-		next.id = r.decoder.ReadUint64()
-	default:
-		r.decoder.Fail()
-	}
-	return r.decoder.Err() == nil
-}
-
-func (r *entryReader) getError() error {
-	if err := r.decoder.Err(); err != nil {
-		return fmt.Errorf("decode entry: %w", err)
-	}
-	return nil
 }

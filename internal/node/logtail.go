@@ -3,12 +3,9 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
@@ -105,40 +102,34 @@ func (t *logTail) applyEntries(flushed *nodev1.AppliedState, reportProgress func
 // readFlushRequest applies entries to a new memtable, up to the size at which a replica
 // flushes. With io.EOF, the request is valid and has every entry that was spooled.
 func (t *logTail) readFlushRequest(flushed *nodev1.AppliedState) (request engine.FlushRequest, err error) {
-	state, err := kv.NewState(flushed)
+	replayer, err := kv.NewReplayer(flushed, consensus.AdvancePosition)
 	if err != nil {
 		return request, err
 	}
-	shard, position := t.source.target.ShardId, flushed.CloneVT()
+	shard := t.source.target.ShardId
 	maxSize := t.store.getWorker(shard).flusher.shardTrigger.memtable
 	for appliedSize := 0; err == nil && int64(appliedSize) < maxSize; {
 		var message []byte
 		if message, err = t.spool.ReadMessage(); err == nil {
-			appliedSize, err = appliedSize+len(message), applyBatch(message, state, position)
+			appliedSize, err = appliedSize+len(message), applyBatch(message, replayer)
 		}
 	}
-	next := state.Export()
-	next.Index, next.Term, next.Membership, next.ReplicaId = position.Index, position.Term, position.Membership, position.ReplicaId
-	next.TermStarts = position.TermStarts
-	return engine.FlushRequest{Span: keyspace.GetSpan(shard, t.store.shardCount), Table: state.FreezeMemtable(), State: next}, err
+	request.Span = keyspace.GetSpan(shard, t.store.shardCount)
+	request.State, request.Table = replayer.Export()
+	return request, err
 }
 
-// applyBatch applies an encoded EntryBatch to state, and to the index, terms and membership of position.
-func applyBatch(message []byte, state *kv.State, position *nodev1.AppliedState) error {
+// applyBatch applies an encoded EntryBatch.
+func applyBatch(message []byte, replayer *kv.Replayer) error {
 	batch := &nodev1.EntryBatch{}
 	if err := batch.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
-	entries, err := snapshot.DecodeEntries(batch, position.Index+1)
-	for _, entry := range entries {
-		if err = consensus.AdvancePosition(position, entry); entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
-			_, err = state.ApplyEntry(entry.Data)
-		}
-		if err != nil {
-			return fmt.Errorf("apply index %d: %w", position.Index, err)
-		}
+	entries, err := snapshot.DecodeEntries(batch, replayer.GetIndex()+1)
+	if err != nil {
+		return err
 	}
-	return err
+	return replayer.ApplyEntries(entries)
 }
 
 // sendLogTail sends a replica's entries as they commit, until ctx ends or the log has truncated the next one.

@@ -62,17 +62,15 @@ func (s *store) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaReq
 
 // advancePage applies the committed entries after the page's index, up to lastIndex. readEntries returns at least one.
 func advancePage(ctx context.Context, page *nodev1.RepairPage, position []byte, lastIndex uint64, readEntries func(firstIndex uint64) ([]*raftpb.Entry, error)) error {
-	setRecord := func(key, record []byte) { snapshot.SetPageRecord(page, position, key, record) }
+	setRecord := func(change kv.Change) { snapshot.SetPageRecord(page, position, change.Key, change.Record) }
 	for page.State.Index < lastIndex {
 		entries, err := readEntries(page.State.Index + 1)
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		for _, entry := range entries[:min(uint64(len(entries)), lastIndex-page.State.Index)] {
-			if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
-				if err := kv.VisitRecords(entry.Data, setRecord); err != nil {
-					return err
-				}
+			if err := kv.VisitChanges(entry, setRecord); err != nil {
+				return err
 			}
 			page.State.Index = entry.GetIndex()
 		}

@@ -23,12 +23,9 @@ func loadLastWrite(applied *nodev1.AppliedState) entryPosition {
 }
 
 // findLastWrite returns an entry after which no entry of the log has an effect.
-func (s *Shard) findLastWrite() entryPosition { return s.findLastWriteWith(s.GetUnappliedEntries()) }
-
-// findLastWriteWith is findLastWrite for a prefix of the unapplied entries.
-func (s *Shard) findLastWriteWith(entries []*raftpb.Entry) entryPosition {
-	for _, entry := range slices.Backward(entries) {
-		if entry.GetType() == raftpb.EntryNormal && kv.HasEffects(entry.Data) {
+func (s *Shard) findLastWrite() entryPosition {
+	for _, entry := range slices.Backward(s.GetUnappliedEntries()) {
+		if kv.HasEffects(kv.GetEntryData(entry)) {
 			return entryPosition{entry.GetTerm(), entry.GetIndex()}
 		}
 	}
@@ -42,7 +39,12 @@ func (s *Shard) findLastWriteWith(entries []*raftpb.Entry) entryPosition {
 // An unapplied entry may have been acknowledged: a follower learns of a commit
 // with a later message, and stores it with a later append.
 func (s *Shard) ExportLogTail() (*nodev1.AppliedState, []*memtable.Table, error) {
-	return s.exportEntries(s.GetUnappliedEntries())
+	exported, tail, err := s.exportEntries(s.GetUnappliedEntries())
+	if err == nil {
+		// The copy belongs to no replica, and its last terms may never have committed.
+		exported.Membership, exported.ReplicaId, exported.TermStarts = s.GetMembership(), 0, nil
+	}
+	return exported, tail, err
 }
 
 // HasUnappliedEntry reports whether the log has an entry with index and term after the applied index.
@@ -57,39 +59,18 @@ func (s *Shard) ExportCommittedTail(index, term uint64) (*nodev1.AppliedState, [
 	if !s.HasUnappliedEntry(index, term) {
 		return s.ExportState(), nil, nil
 	}
-	entries := s.GetUnappliedEntries()[:index-s.GetAppliedIndex()]
-	exported, tail, err := s.exportEntries(entries)
-	if err != nil {
-		return nil, nil, err
-	}
-	s.ExportPosition(exported)
-	for _, entry := range entries {
-		if err := consensus.AdvancePosition(exported, entry); err != nil {
-			return nil, nil, fmt.Errorf("decode the membership at index %d of shard %d: %w", entry.GetIndex(), s.GetShard(), err)
-		}
-	}
-	return exported, tail, nil
+	return s.exportEntries(s.GetUnappliedEntries()[:index-s.GetAppliedIndex()])
 }
 
-// exportEntries is ExportLogTail for a prefix of the unapplied entries.
+// exportEntries applies a prefix of the unapplied entries to a copy of the state.
 func (s *Shard) exportEntries(entries []*raftpb.Entry) (*nodev1.AppliedState, []*memtable.Table, error) {
-	applied := s.ExportState()
-	lastTerm := applied.Term
-	state, err := kv.NewState(applied)
+	replayer, err := kv.NewReplayer(s.ExportState(), consensus.AdvancePosition)
+	if err == nil {
+		err = replayer.ApplyEntries(entries)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, fmt.Errorf("replay the log of shard %d: %w", s.GetShard(), err)
 	}
-	for _, entry := range entries {
-		if lastTerm = entry.GetTerm(); entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 {
-			continue
-		}
-		if _, err := state.ApplyEntry(entry.Data); err != nil {
-			return nil, nil, fmt.Errorf("apply index %d of shard %d: %w", entry.GetIndex(), s.GetShard(), err)
-		}
-	}
-	exported := state.Export()
-	exported.Index, exported.Term, exported.Membership = applied.Index+uint64(len(entries)), lastTerm, s.GetMembership()
-	lastWrite := s.findLastWriteWith(entries)
-	exported.LastWriteTerm, exported.LastWriteIndex = lastWrite.term, lastWrite.index
-	return exported, state.GetMemtables(), nil
+	exported, records := replayer.Export()
+	return exported, []*memtable.Table{records}, nil
 }

@@ -84,7 +84,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "log_tail_without_effects",
-		replacements: []replacement{{"internal/node/logtail.go", "Table: state.FreezeMemtable(), ", ""}},
+		replacements: []replacement{{"internal/node/logtail.go", "request.State, request.Table = replayer.Export()", "request.State, _ = replayer.Export()"}},
 		tests:        []testName{nameSimulationTest("TestSnapshot_ThatOutlastsTheRetentionCatchesUpUnderLoad")},
 	},
 	{

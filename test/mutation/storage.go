@@ -128,7 +128,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "unloaded_page_omits_the_log",
-		replacements: []replacement{{"internal/node/repair_unloaded.go", "snapshot.SetPageRecord(page, position, key, record)", ""}},
+		replacements: []replacement{{"internal/node/repair_unloaded.go", "snapshot.SetPageRecord(page, position, change.Key, change.Record)", ""}},
 		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_AreSourcesOfARepair")},
 	},
 	{

@@ -1,0 +1,121 @@
+package kv
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// entryReader iterates over the effects of an entry. It is the only decoder of entries.
+type entryReader struct {
+	decoder   wire.Decoder
+	flags     byte
+	shardTime uint64
+	// retentionLag is valid with flagLag.
+	retentionLag int64
+	// cutNumber is valid with flagCut.
+	cutNumber uint64
+}
+
+func newEntryReader(entry []byte) entryReader {
+	reader := entryReader{decoder: wire.NewDecoder(entry)}
+	reader.flags = reader.decoder.ReadUint8()
+	reader.shardTime = reader.decoder.ReadUvarint()
+	if reader.flags&flagLag != 0 {
+		reader.retentionLag = int64(reader.decoder.ReadUint64())
+	}
+	if reader.flags&flagCut != 0 {
+		reader.cutNumber = reader.decoder.ReadUvarint()
+	}
+	if reader.flags&^(flagChecksum|flagLag|flagCut) != 0 {
+		reader.decoder.Fail()
+	}
+	return reader
+}
+
+// HasEffects reports whether an entry does more than advance shard time. An empty one does not.
+func HasEffects(entry []byte) bool {
+	reader := newEntryReader(entry)
+	return reader.decoder.Len() > 0
+}
+
+// GetEntryData returns the encoded effects of a log entry. It is empty for a membership change and the start of a term.
+func GetEntryData(entry *raftpb.Entry) []byte {
+	if entry.GetType() != raftpb.EntryNormal {
+		return nil
+	}
+	return entry.Data
+}
+
+// Change is one record that an entry writes. Its slices alias the entry.
+type Change struct {
+	// Key is an engine key, and Record an encoded record, which is empty for a deletion.
+	Key, Record []byte
+	// ShardTime is the entry's deadline time.
+	ShardTime uint64
+	// RequestNumber counts the request summaries of the entry up to Summary, which is the encoded
+	// RequestSummary of the change's request. It is 0 in an entry without summaries.
+	RequestNumber int
+	Summary       []byte
+}
+
+// VisitChanges passes visit each record that a log entry writes, in order. It needs no state, because
+// entries hold whole records. After an error, the caller discards the changes of that entry.
+func VisitChanges(entry *raftpb.Entry, visit func(Change)) error {
+	data := GetEntryData(entry)
+	if len(data) == 0 {
+		return nil
+	}
+	reader := newEntryReader(data)
+	change := Change{ShardTime: reader.shardTime}
+	for next := new(effect); reader.readEffect(next); {
+		switch next.tag {
+		case tagRequest:
+			change.RequestNumber, change.Summary = change.RequestNumber+1, next.message
+		case tagRecord:
+			change.Key, change.Record = next.key, next.record
+			visit(change)
+		}
+	}
+	return reader.getError()
+}
+
+// readEffect returns false at the end of the entry or on malformed input.
+func (r *entryReader) readEffect(next *effect) bool {
+	if r.decoder.Len() == 0 {
+		return false
+	}
+	switch next.tag = r.decoder.ReadUint8(); next.tag {
+	case tagRecord:
+		next.key, next.record = r.decoder.ReadBytes(), r.decoder.ReadBytes()
+	case tagResult:
+		next.clientID, next.sequence = r.decoder.ReadUint64(), r.decoder.ReadUvarint()
+		next.firstUnanswered = next.sequence - r.decoder.ReadUvarint()
+		next.expiresAt = r.shardTime + r.decoder.ReadUvarint()
+		next.response = r.decoder.ReadBytes()
+	case tagFence:
+		next.fence = &nodev1.ImportFence{ImportId: r.decoder.ReadUint64(), Version: r.decoder.ReadUvarint()}
+		next.lastVersion = r.decoder.ReadUvarint()
+	case tagNoFence:
+		next.fence, next.lastVersion = nil, 0
+	case tagGrace:
+		next.graceBound = &nodev1.GraceBound{GraceMs: r.decoder.ReadUvarint(), RetentionEndMs: r.decoder.ReadUvarint()}
+	case tagRequest, tagIntent, tagDecision:
+		next.message = r.decoder.ReadBytes()
+	case tagResolution, tagNoDecision:
+		next.id = r.decoder.ReadUint64()
+	default:
+		r.decoder.Fail()
+	}
+	return r.decoder.Err() == nil
+}
+
+func (r *entryReader) getError() error {
+	if err := r.decoder.Err(); err != nil {
+		return fmt.Errorf("decode entry: %w", err)
+	}
+	return nil
+}
