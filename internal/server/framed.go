@@ -72,13 +72,10 @@ func (t loopTrigger) Reset()                         {}
 
 func (s *Server) newFramedConnection(socket *eventloop.Socket, c *connection, principal *security.Principal) *framedConnection {
 	ctx, cancel := context.WithCancel(context.Background())
-	queue := newResponseQueue(s, c, loopTrigger{socket})
+	queue := newResponseQueue(c, loopTrigger{socket})
 	return &framedConnection{
-		streamReceiver: streamReceiver{
-			messageReceiver: messageReceiver{server: s, ctx: ctx, connection: c, onWaiting: queue.requestPong},
-			queue:           queue, caller: caller{Principal: principal},
-		},
-		socket: socket, cancel: cancel, stopWatching: context.AfterFunc(s.draining, socket.Notify),
+		streamReceiver: newStreamReceiver(messageReceiver{server: s, ctx: ctx, onWaiting: queue.requestPong}, queue, principal),
+		socket:         socket, cancel: cancel, stopWatching: context.AfterFunc(s.draining, socket.Notify),
 		inputTimer: c.newStallTimer(), outputTimer: c.newStallTimer(), unsentNodeID: s.config.GetNodeID(),
 	}
 }

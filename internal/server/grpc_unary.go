@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -36,18 +37,23 @@ func (r chargingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 	r.target.RegisterService(&converted, implementation)
 }
 
+type unaryCallKey struct{}
+
+// getUnaryCall takes the context of a unary method.
+func getUnaryCall(ctx context.Context) *unaryCall { return ctx.Value(unaryCallKey{}).(*unaryCall) }
+
 func (s *Server) serveUnary(service any, stream grpc.ServerStream, handler grpc.MethodHandler) error {
 	if !s.callBytes.TryAcquire(callOverhead) {
 		return memoryError{errTooManyCalls}
 	}
 	defer s.callBytes.Release(callOverhead)
 	receiver := s.newMessageReceiver(stream.Context(), nil)
-	ctx, l := startLease(stream.Context(), receiver.connection)
-	defer l.releaseAll()
-	out, err := handler(service, ctx, func(in any) error {
+	call := s.startUnaryCall(receiver.connection, getPrincipal(stream.Context()), &s.metrics.unary)
+	defer call.releaseAll()
+	out, err := handler(service, context.WithValue(stream.Context(), unaryCallKey{}, call), func(in any) error {
 		messageBytes, err := receiver.receiveMessage(in.(proto.Message))
 		if err == nil {
-			l.requestBytes = messageBytes + smallResponseCharge
+			call.requestBytes = messageBytes + smallResponseCharge
 		}
 		return err
 	}, nil)
@@ -58,7 +64,7 @@ func (s *Server) serveUnary(service any, stream grpc.ServerStream, handler grpc.
 	if !isEncodable || response.SizeVT() <= request.SmallResultSize {
 		return stream.SendMsg(out)
 	}
-	sender := newMessageSender(stream, l.connection)
+	sender := newMessageSender(stream, call.connection)
 	return cmp.Or(sender.sendMessage(response, 0, 0), sender.waitUntilWritten())
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,9 +89,8 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 			request.NewInvalidError("Content-Encoding %.40q is not supported: send the body without it", coding))))
 		return
 	}
-	startTime := time.Now()
-	ctx, l := startLease(r.Context(), getHTTPConnection(r))
-	defer l.releaseAll()
+	ctx, call := r.Context(), s.startUnaryCall(getHTTPConnection(r), security.GetPrincipal(r.TLS), &s.metrics.http)
+	defer call.releaseAll()
 	// The timeout also bounds the body's wait for memory. A failure is reported after the body, which keeps the connection usable.
 	query, timeout, queryFailure := route.parseQuery(r.URL.RawQuery)
 	if timeout != 0 {
@@ -100,38 +98,32 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	body, failure := readBody(ctx, w, r, route, l)
+	body, failure := readBody(ctx, w, r, route, call)
 	if failure != nil {
 		s.metrics.http.countResponses(request.NewRefusal(0, failure))
 		refuseBody(w, r, failure)
 		return
 	}
 	var message *onelogv1.Request
-	var response *onelogv1.Response
-	if queryFailure != nil {
-		response = request.NewRefusal(0, queryFailure)
-	} else {
-		message, response = s.executeHTTP(ctx, r, route, query, body)
+	if failure = queryFailure; failure == nil {
+		message, failure = route.decodeRequest(r, query, body)
 	}
-	s.metrics.http.observeResponse(response, startTime)
+	var response *onelogv1.Response
+	if failure != nil {
+		message, response = nil, call.refuseRequest(failure)
+	} else {
+		response = call.executeRequest(ctx, message)
+	}
 	// The server resets the deadline for the connection's next request.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
 	if size := request.GetResultSize(response); size > request.SmallResultSize {
-		w = largeReplyWriter{ResponseWriter: w, stallTimer: l.connection.newStallTimer(), resultSize: size}
+		w = largeReplyWriter{ResponseWriter: w, stallTimer: call.connection.newStallTimer(), resultSize: size}
 	}
 	if response.Outcome == request.Applied {
 		route.encode(w, r, message, response)
 	} else {
 		writeFailure(w, r, message, response)
 	}
-}
-
-func (s *Server) executeHTTP(ctx context.Context, r *http.Request, route *route, query url.Values, body []byte) (*onelogv1.Request, *onelogv1.Response) {
-	message, failure := route.decodeRequest(r, query, body)
-	if failure != nil {
-		return nil, request.NewRefusal(0, failure)
-	}
-	return message, s.executeRequest(ctx, s.loadView(), security.GetPrincipal(r.TLS), message)
 }
 
 // refuseBody replies at once, and then discards the body for a while. Many clients

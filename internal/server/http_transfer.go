@@ -37,7 +37,7 @@ func (r *route) getCharge(size int64) int64 {
 
 // bodyReader reads one HTTP body, and charges its buffer before it grows.
 type bodyReader struct {
-	*lease
+	*unaryCall
 	request    *http.Request
 	controller *http.ResponseController
 	route      *route
@@ -45,7 +45,7 @@ type bodyReader struct {
 }
 
 // readBody returns a body that fits route, once l holds the request's charge.
-func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, route *route, l *lease) (body []byte, failure *onelogv1.Error) {
+func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, route *route, call *unaryCall) (body []byte, failure *onelogv1.Error) {
 	if r.ContentLength > route.maxBodySize {
 		return nil, request.NewTooLargeError("body size in bytes", int(r.ContentLength), int(route.maxBodySize))
 	}
@@ -53,20 +53,20 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, route
 	if r.Method == http.MethodPut && !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil {
 		return nil, request.NewInvalidError("a PUT in %s requires Content-Length", r.Proto)
 	}
-	reader := bodyReader{lease: l, request: r, controller: http.NewResponseController(w), route: route}
+	reader := bodyReader{unaryCall: call, request: r, controller: http.NewResponseController(w), route: route}
 	if r.ContentLength != 0 {
 		if body, failure = reader.readContent(ctx); failure != nil {
 			return nil, failure
 		}
 	}
 	charge := route.getCharge(int64(len(body)))
-	if l.requestBytes != 0 {
-		l.connection.memory.Requests.Release(l.requestBytes - charge)
-	} else if err := acquireBytes(ctx, l.connection.memory.Requests, charge); err != nil {
+	if call.requestBytes != 0 {
+		call.connection.memory.Requests.Release(call.requestBytes - charge)
+	} else if err := acquireBytes(ctx, call.connection.memory.Requests, charge); err != nil {
 		return nil, newMemoryError(err)
 	}
-	l.requestBytes = charge
-	l.releaseInput()
+	call.requestBytes = charge
+	call.releaseInput()
 	return body, nil
 }
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/budget"
@@ -75,32 +74,6 @@ func (r *reservation) limitForwarded(message *onelogv1.Request, clientLimit uint
 	}
 }
 
-// lease is the memory of one unary or HTTP request, and its node.Sink.
-type lease struct {
-	connection               *connection
-	inputBytes, requestBytes int64
-	reservation
-	retryDeadline
-	// responses has capacity 1.
-	responses chan *onelogv1.Response
-
-	mutex       sync.Mutex
-	resultBytes int64
-	isReleased  bool
-}
-
-type leaseKey struct{}
-
-// startLease returns a lease, which the caller must release, and a context that carries it.
-func startLease(ctx context.Context, c *connection) (context.Context, *lease) {
-	c.beginRequest()
-	l := &lease{connection: c, reservation: reservation{account: c.memory.Results}, responses: make(chan *onelogv1.Response, 1)}
-	l.arrival = c.listener.server.pauses.getArrival()
-	return context.WithValue(ctx, leaseKey{}, l), l
-}
-
-func getLease(ctx context.Context) *lease { return ctx.Value(leaseKey{}).(*lease) }
-
 // acquireBytes waits for size bytes of account.
 func acquireBytes(ctx context.Context, account *budget.Account, size int64) error {
 	if account.TryAcquire(size) {
@@ -109,37 +82,4 @@ func acquireBytes(ctx context.Context, account *budget.Account, size int64) erro
 	ctx, cancel := clock.WithDefaultTimeout(ctx, memoryTimeout)
 	defer cancel()
 	return account.Acquire(ctx, size)
-}
-
-// Reply implements node.Sink.
-func (l *lease) Reply(response *onelogv1.Response) {
-	l.chargeResponse(response)
-	l.responses <- response
-}
-
-// chargeResponse takes over the charge of a response from the reservation that covered it.
-func (l *lease) chargeResponse(response *onelogv1.Response) {
-	if charge := request.GetResultCharge(request.GetResultSize(response)); charge > 0 {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if !l.isReleased {
-			l.resultBytes += charge
-			l.account.Charge(charge)
-		}
-	}
-}
-
-func (l *lease) releaseInput() {
-	l.connection.memory.Input.Release(l.inputBytes)
-	l.inputBytes = 0
-}
-
-func (l *lease) releaseAll() {
-	l.mutex.Lock()
-	l.isReleased = true
-	l.mutex.Unlock()
-	l.releaseInput()
-	l.connection.memory.Requests.Release(l.requestBytes)
-	l.account.Release(l.resultBytes)
-	l.connection.endRequest()
 }

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -71,11 +69,6 @@ func newMetrics(registry prometheus.Registerer, pools, forwardedPools budget.Poo
 		}),
 		streamCount: factory.NewGauge(prometheus.GaugeOpts{Name: "onelog_api_streams", Help: "Open request streams."}),
 	}
-}
-
-func (m *protocolMetrics) observeResponse(response *onelogv1.Response, startTime time.Time) {
-	m.countResponses(response)
-	m.duration.Observe(time.Since(startTime).Seconds())
 }
 
 // isServerRefusal reports whether a server or its forwarder made failure. A node counts the other refusals itself.

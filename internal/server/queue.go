@@ -28,7 +28,6 @@ type sendTrigger interface {
 
 // responseQueue holds a stream's unsent responses, with their charges.
 type responseQueue struct {
-	server     *Server
 	connection *connection
 	trigger    sendTrigger
 	// emptied wakes a receiver that waits for capacity.
@@ -53,8 +52,8 @@ type queuedResponses struct {
 	needsPong, isLast bool
 }
 
-func newResponseQueue(server *Server, c *connection, trigger sendTrigger) *responseQueue {
-	return &responseQueue{server: server, connection: c, trigger: trigger, emptied: make(chan struct{}, 1)}
+func newResponseQueue(c *connection, trigger sendTrigger) *responseQueue {
+	return &responseQueue{connection: c, trigger: trigger, emptied: make(chan struct{}, 1)}
 }
 
 func estimateSize(response *onelogv1.Response, resultSize int) int {

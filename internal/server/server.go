@@ -1,5 +1,5 @@
-// Package server implements the gRPC and HTTP interfaces of a node: validation,
-// authorization and forwarding.
+// Package server implements the framed, gRPC and HTTP interfaces of a node. All of them
+// pass their requests through one path, which the type exchange describes.
 //
 // A request goes to the local node first. If that cannot serve it, a router
 // forwards it under the node's own certificate, with its write identity, to the
@@ -19,19 +19,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/budget"
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/eventloop"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node"
-	"github.com/dorellpay/onelog/internal/request"
-	"github.com/dorellpay/onelog/internal/router"
 	"github.com/dorellpay/onelog/internal/rpc"
-	"github.com/dorellpay/onelog/internal/server/security"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// defaultTimeout applies to a request without a deadline, and starts again after a wait for memory.
+// defaultTimeout applies to a unary or HTTP request without a deadline, and to the forwarding of one on a stream.
 const defaultTimeout = 5 * time.Second
 
 // Node is the part of *node.Node that the server uses.
@@ -147,139 +142,4 @@ func (s *Server) Close() {
 		view.router.Close()
 	}
 	s.group.Wait()
-}
-
-// caller is the principal of a connection, with its last bound session ID.
-type caller struct {
-	*security.Principal
-	clientID, boundClientID uint64
-}
-
-// admitRequest validates and authorizes message, binds its session to the caller,
-// and returns its shard. view may be nil.
-func (c *caller) admitRequest(view *clusterView, message *onelogv1.Request) (uint32, *onelogv1.Error) {
-	slot, failure := request.Validate(message)
-	if failure == nil {
-		failure = c.Authorize(message)
-	}
-	if failure == nil && view == nil {
-		failure = newNotJoinedError()
-	}
-	if failure != nil {
-		return 0, failure
-	}
-	if session := message.Session; session != nil {
-		if session.ClientId != c.clientID {
-			c.clientID, c.boundClientID = session.ClientId, c.BindClientID(session.ClientId)
-		}
-		session.ClientId = c.boundClientID
-	}
-	return keyspace.GetShard(slot, view.getShardCount()), nil
-}
-
-func newNotJoinedError() *onelogv1.Error {
-	return request.NewRefusalError(request.ReasonNotJoined, "node has not joined a cluster, or no peer has confirmed its address since it started; see \"onelog init\", \"onelog node add\" and \"onelog status\"")
-}
-
-// executeRequest serves one unary or HTTP request, whose lease is in ctx. view may be nil.
-func (s *Server) executeRequest(ctx context.Context, view *clusterView, principal *security.Principal, message *onelogv1.Request) *onelogv1.Response {
-	shard, failure := (&caller{Principal: principal}).admitRequest(view, message)
-	if failure != nil {
-		return request.NewRefusal(0, failure)
-	}
-	s.unaryCount.Add(1)
-	defer s.unaryCount.Add(-1)
-	l := getLease(ctx)
-	defer l.releaseResults()
-	l.initializeDeadline(message, s, view, shard)
-	response := s.attemptRequest(ctx, l, view, shard, message, false)
-	for response.Error != nil {
-		if l.renewDeadline(message, response, s, view, shard) {
-			message.MaxResultSize = 0
-			response = s.attemptRequest(ctx, l, view, shard, message, false)
-			continue
-		}
-		if l.renewEpoch(message, response, s, view, shard) {
-			message.MaxResultSize = 0
-			response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message, true))
-			continue
-		}
-		size := int(response.Error.RequiredResultSize)
-		if size == 0 {
-			break
-		}
-		l.releaseResults()
-		if err := acquireBytes(ctx, l.account, request.GetResultCharge(size)); err != nil {
-			return mergeResponses(message, response, request.NewRefusal(0, newMemoryError(err)))
-		}
-		l.size, message.MaxResultSize = size, 0
-		response = mergeResponses(message, response, s.attemptRequest(ctx, l, view, shard, message, response.Outcome == request.Unknown))
-	}
-	return response
-}
-
-// attemptRequest tries the local node and then the leader. isUnknown is set if an earlier attempt may have taken effect.
-func (s *Server) attemptRequest(ctx context.Context, l *lease, view *clusterView, shard uint32, message *onelogv1.Request, isUnknown bool) *onelogv1.Response {
-	ctx, cancel := clock.WithDefaultTimeout(ctx, defaultTimeout)
-	defer cancel()
-	needsLeader := !request.IsRead(message) || request.GetConsistency(message) == onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
-	if needsLeader && view.isLedElsewhere(shard) {
-		return s.forwardRequest(ctx, l, view, message, isUnknown)
-	}
-	l.updateCallAge(message, s.getUptime())
-	s.config.Node.Submit([]node.Call{{
-		Shard: shard, Request: message, Sink: l, Account: l.account, ReservedSize: l.size, Context: ctx, ClientLoad: uint32(s.unaryCount.Load()),
-	}})
-	select {
-	case local := <-l.responses:
-		if !shouldForward(message, local) {
-			return local
-		}
-		if local.Error.LeaderNodeId != 0 {
-			view.redirectTimes[shard].Store(new(time.Now()))
-		}
-		return mergeResponses(message, local, s.forwardRequest(ctx, l, view, message, isUnknown || local.Outcome == request.Unknown))
-	case <-ctx.Done():
-		response := request.NewRefusal(0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v: no response for shard %d", ctx.Err(), shard))
-		if !request.IsRead(message) {
-			response.Outcome = request.Unknown
-		}
-		return response
-	}
-}
-
-func (s *Server) forwardRequest(ctx context.Context, l *lease, view *clusterView, message *onelogv1.Request, isUnknown bool) *onelogv1.Response {
-	s.metrics.forwardedCount.Inc()
-	l.limitForwarded(message, 0)
-	l.updateCallAge(message, s.getUptime())
-	response := detachResponse(view.router.Do(l.addHistory(ctx, message, s, isUnknown), message))
-	l.chargeResponse(response)
-	return response
-}
-
-// shouldForward reports whether another attempt is useful and safe after the
-// local node's response.
-func shouldForward(message *onelogv1.Request, local *onelogv1.Response) bool {
-	return request.IsTransient(local) && local.Error.Code != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED &&
-		(local.Outcome == request.NotApplied || request.IsRead(message) || request.HasIdentity(message))
-}
-
-// mergeResponses returns the outcome of two attempts together.
-func mergeResponses(message *onelogv1.Request, earlier, later *onelogv1.Response) *onelogv1.Response {
-	if earlier.Outcome == request.Unknown && !request.IsRead(message) {
-		router.KeepUnknown(later)
-	}
-	return later
-}
-
-// requireIdentity refuses a transaction that writes without an identity, also if
-// it is a single unconditional write, which request.Validate accepts.
-func requireIdentity(message *onelogv1.Request) *onelogv1.Error {
-	if _, failure := request.ValidateContent(message); failure != nil {
-		return failure
-	}
-	if !request.IsRead(message) && !request.HasIdentity(message) {
-		return request.NewMissingIdentityError()
-	}
-	return nil
 }

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"io"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/node"
-	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -26,9 +25,8 @@ const (
 func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	s, ctx := k.server, stream.Context()
 	trigger := rpc.NewBatchTrigger()
-	queue := newResponseQueue(s, getConnection(ctx).selectAccounts(getPrincipal(ctx), getCallerProcess(ctx)), trigger)
-	receiver := &streamReceiver{messageReceiver: s.newMessageReceiver(ctx, queue.requestPong), queue: queue, caller: caller{Principal: getPrincipal(ctx)}}
-	receiver.connection = queue.connection
+	queue := newResponseQueue(getConnection(ctx).selectAccounts(getPrincipal(ctx), getCallerProcess(ctx)), trigger)
+	receiver := newStreamReceiver(s.newMessageReceiver(ctx, queue.requestPong), queue, getPrincipal(ctx))
 	if err := s.checkCallClusterID(ctx); err != nil {
 		return err
 	}
@@ -97,10 +95,19 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 type streamReceiver struct {
 	messageReceiver
 	queue        *responseQueue
-	caller       caller
+	caller       *caller
 	calls        []node.Call
 	requestCount uint64
 	transit      transitClock
+}
+
+// newStreamReceiver charges the messages of receiver to the connection of queue.
+func newStreamReceiver(receiver messageReceiver, queue *responseQueue, principal *security.Principal) streamReceiver {
+	receiver.connection = queue.connection
+	return streamReceiver{messageReceiver: receiver, queue: queue, caller: &caller{
+		server: receiver.server, connection: queue.connection, ctx: receiver.ctx, principal: principal,
+		metrics: &receiver.server.metrics.stream, queue: queue,
+	}}
 }
 
 func (r *streamReceiver) receiveBatches() error {
@@ -142,71 +149,17 @@ func (r *streamReceiver) handleBatch(batch *onelogv1.RequestBatch, messageBytes 
 func (r *streamReceiver) submitBatch(batch *onelogv1.RequestBatch, messageBytes int64) {
 	count, now := len(batch.Requests), r.server.getUptime()
 	shared := &requestBatch{
-		queue: r.queue, ctx: r.ctx, view: r.server.loadView(), allowsForwarding: !batch.DisableForwarding, messageBytes: messageBytes, pendingCount: count,
+		caller: r.caller, view: r.server.loadView(), allowsForwarding: !batch.DisableForwarding, messageBytes: messageBytes, pendingCount: count,
 		sentAt: now - r.transit.measureDelay(batch.SentAtMs, now), clientLoad: uint32(r.queue.addPending(count)),
 	}
 	r.server.metrics.batchSize.Observe(float64(count))
 	exchanges := make([]exchange, count)
 	for index, message := range batch.Requests {
 		e := &exchanges[index]
-		e.batch, e.message, e.account, e.clientLimit = shared, message, r.connection.memory.Results, message.MaxResultSize
-		if failure := r.admitExchange(e, now); failure != nil {
-			e.finishExchange(request.NewRefusal(message.Id, failure))
-		} else {
-			r.calls = append(r.calls, e.newCall(now))
+		e.message, e.arrival = message, r.arrival
+		if r.requestCount++; r.requestCount%samplingInterval == 0 {
+			e.startTime = now
 		}
 	}
-	r.server.config.Node.Submit(r.calls)
-	clear(r.calls)
-	r.calls = r.calls[:0]
-}
-
-func (r *streamReceiver) admitExchange(e *exchange, now time.Duration) (failure *onelogv1.Error) {
-	if e.isProbe = e.message.ProbeShardId != 0; e.isProbe {
-		return convertProbe(e)
-	}
-	if e.message.TimeoutMs != 0 && e.getRemainingTime(now) <= 0 {
-		r.server.config.Node.CountRefusal(request.ReasonAbandoned)
-		return request.NewAbandonedError()
-	}
-	if r.requestCount++; r.requestCount%samplingInterval == 0 {
-		e.startTime = now
-	}
-	if e.shard, failure = r.caller.admitRequest(e.batch.view, e.message); failure != nil {
-		return failure
-	}
-	coverUndatedRetries(e.message)
-	isDatedBySender := e.message.RetryDeadlineMs != 0
-	e.arrival = r.arrival
-	e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)
-	e.initializeDeadline(e.message, r.server, e.batch.view, e.shard)
-	if e.updateCallAge(e.message, now); !isDatedBySender {
-		return nil
-	}
-	if failure = e.checkDelay(e.message, now-e.batch.sentAt); failure.GetReason() != request.ReasonAbandoned {
-		return failure
-	}
-	if e.message.TimeoutMs == 0 {
-		// Only a sender with timeouts corrects sent_at_ms after a suspension. Any other needs a new stream, which has a new estimate.
-		r.queue.isDraining.Store(true)
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", failure.Message)
-	}
-	r.server.config.Node.CountRefusal(request.ReasonAbandoned)
-	return failure
-}
-
-// convertProbe replaces the message of a probe with a get.
-func convertProbe(e *exchange) *onelogv1.Error {
-	view, message, shard := e.batch.view, e.message, e.message.ProbeShardId
-	switch {
-	case view == nil:
-		return newNotJoinedError()
-	case shard > view.getShardCount():
-		return request.NewInvalidError("probe_shard_id %d exceeds the shard count %d", shard, view.getShardCount())
-	case len(message.Operations) > 0 || message.Scan != nil:
-		return request.NewInvalidError("probe_shard_id excludes operations and scan")
-	}
-	e.shard, e.clientLimit = shard, 0
-	e.message = &onelogv1.Request{Id: message.Id, Operations: []*onelogv1.Operation{{Type: request.Get, Key: view.getProbeKeys()[shard]}}}
-	return nil
+	r.calls = shared.startExchanges(exchanges, r.calls, now)
 }

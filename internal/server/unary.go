@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -44,7 +43,7 @@ func (k kvService) CompareAndSet(ctx context.Context, in *onelogv1.CompareAndSet
 	case *onelogv1.CompareAndSetRequest_ExpectedVersion:
 		operation.Condition, operation.ExpectedVersion = onelogv1.Condition_CONDITION_VERSION, expected.ExpectedVersion
 	default:
-		return k.refuseRequest(request.NewInvalidError("a compare-and-set requires expected_value or expected_version"))
+		return refuseCall(ctx, request.NewInvalidError("a compare-and-set requires expected_value or expected_version"))
 	}
 	return k.executeRequest(ctx, newWrite(in, operation))
 }
@@ -52,7 +51,7 @@ func (k kvService) CompareAndSet(ctx context.Context, in *onelogv1.CompareAndSet
 func (k kvService) Transact(ctx context.Context, in *onelogv1.TransactRequest) (*onelogv1.Response, error) {
 	message := newWrite(in, in.Operations...)
 	if failure := requireIdentity(message); failure != nil {
-		return k.refuseRequest(failure)
+		return refuseCall(ctx, failure)
 	}
 	return k.executeRequest(ctx, message)
 }
@@ -102,7 +101,7 @@ func newWrite(in identified, operations ...*onelogv1.Operation) *onelogv1.Reques
 // executeWrite serves a call whose request has no field for an expected value.
 func (k kvService) executeWrite(ctx context.Context, in identified, operation *onelogv1.Operation) (*onelogv1.Response, error) {
 	if operation.Condition == onelogv1.Condition_CONDITION_VALUE {
-		return k.refuseRequest(request.NewInvalidError("CONDITION_VALUE requires CompareAndSet or Transact"))
+		return refuseCall(ctx, request.NewInvalidError("CONDITION_VALUE requires CompareAndSet or Transact"))
 	}
 	return k.executeRequest(ctx, newWrite(in, operation))
 }
@@ -113,19 +112,27 @@ func (k kvService) executeRequest(ctx context.Context, message *onelogv1.Request
 	} else if err != nil {
 		return nil, err
 	}
-	startTime := time.Now()
-	response := k.server.executeRequest(ctx, k.server.loadView(), getPrincipal(ctx), message)
-	k.server.metrics.unary.observeResponse(response, startTime)
+	response := getUnaryCall(ctx).executeRequest(ctx, message)
 	if response.Error != nil {
 		return nil, newCallError(ctx, response, request.IsRead(message))
 	}
 	return response, nil
 }
 
-func (k kvService) refuseRequest(failure *onelogv1.Error) (*onelogv1.Response, error) {
-	response := request.NewRefusal(0, failure)
-	k.server.metrics.unary.countResponses(response)
-	return nil, newStatusError(response)
+func refuseCall(ctx context.Context, failure *onelogv1.Error) (*onelogv1.Response, error) {
+	return nil, newStatusError(getUnaryCall(ctx).refuseRequest(failure))
+}
+
+// requireIdentity refuses a transaction that writes without an identity, also if
+// it is a single unconditional write, which request.Validate accepts.
+func requireIdentity(message *onelogv1.Request) *onelogv1.Error {
+	if _, failure := request.ValidateContent(message); failure != nil {
+		return failure
+	}
+	if !request.IsRead(message) && !request.HasIdentity(message) {
+		return request.NewMissingIdentityError()
+	}
+	return nil
 }
 
 // newCallError is newStatusError for a response that may be transient.

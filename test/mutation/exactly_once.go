@@ -36,7 +36,7 @@ var exactlyOnceMutations = []mutation{
 	},
 	{
 		name:         "delay_counts_only_with_timeout",
-		replacements: []replacement{{"internal/server/stream.go", "e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)", "if e.message.TimeoutMs != 0 {\ne.arrivedAt = min(e.arrivedAt, e.batch.sentAt)\n}"}},
+		replacements: []replacement{{"internal/server/admission.go", "e.arrivedAt = min(e.arrivedAt, e.batch.sentAt)", "if e.message.TimeoutMs != 0 {\ne.arrivedAt = min(e.arrivedAt, e.batch.sentAt)\n}"}},
 		tests:        []testName{{"internal/server", "TestStream_RefusesADelayedCallWithoutTimeoutAndDrains"}},
 	},
 	{
