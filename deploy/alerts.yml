@@ -96,13 +96,20 @@ groups:
         annotations:
           summary: "A shard's time is {{ $value | humanizeDuration }} ahead of the clocks"
           description: "Its time cannot be set back, so TTLs last too long and session writes may fail. 'onelog status' names the shards. Finish the upgrade of all nodes."
+      - alert: OneLogAwaitsAcceptClock
+        expr: max by (job) (onelog_awaits_accept_clock) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cluster time has continued from before the stop of all nodes, so records expire late"
+          description: "'onelog status' shows how far the wall clocks differ from it. If they are right, run 'onelog accept-clock'. Otherwise correct them first."
       - alert: OneLogWallClockDeviates
-        expr: onelog_wall_clock_deviation_seconds > 10
+        expr: onelog_wall_clock_deviation_seconds > 10 unless onelog_awaits_accept_clock > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off cluster time"
-          description: "Correct the clock before all nodes restart. If the wall clocks are right, run 'onelog accept-clock'."
+          description: "Correct the clock. If the wall clocks are right, run 'onelog accept-clock'."
       - alert: OneLogRepairIncomplete
         expr: max by (job) (onelog_controller_unsettled_shards) > 0
         for: 2h

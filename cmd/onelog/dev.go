@@ -91,6 +91,9 @@ func runDev(command *cobra.Command, options devcluster.Options, timeout time.Dur
 	if err != nil {
 		return err
 	}
+	if err := cluster.AcceptWallClock(startCtx); err != nil {
+		return errors.Join(err, cluster.Stop())
+	}
 	printDevUsage(command.OutOrStdout(), cluster)
 	<-ctx.Done()
 	fmt.Fprintln(command.ErrOrStderr(), "Stopping the nodes")

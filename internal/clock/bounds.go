@@ -7,8 +7,6 @@ const (
 	slewDivisor = 10_000
 	// formerSlewDivisor is that of the releases up to format version 4, which may run on other voters.
 	formerSlewDivisor = 1000
-	// driftDivisor is the monotonic time in which two steady clocks drift apart by at most one unit, unless one is suspended.
-	driftDivisor = formerSlewDivisor / 2
 )
 
 // Voter names the store whose steady clock counts for a shard. A placeholder has the NodeID 0.
@@ -24,14 +22,21 @@ type Reading struct {
 	MinOffset, MaxOffset int64
 	// IsProvisional is set for the first seconds of an estimate whose samples may all have been late.
 	IsProvisional bool
+
+	// latest is the node's own Readings.Latest, as far as it has reported that.
+	latest int64
 }
 
 // Readings is the immutable result of one update that has decided cluster time.
 type Readings struct {
 	// Offset is cluster time.
 	Offset int64
+	// Latest is the latest clock to which a majority of this node's peers can step its steady clock.
+	Latest int64
+	// AwaitsAcceptance is set while cluster time continues from a StoredTime, and no wall clock has agreed with it.
+	AwaitsAcceptance bool
 
-	steady int64
+	steady, wall int64
 	// reference is the later of the steady clock and a wall clock that agrees with it.
 	reference int64
 	peers     []Reading
@@ -43,12 +48,10 @@ type Readings struct {
 // A record therefore expires by a time that a majority of the voters has reached, and a TTL starts at
 // a time that a majority has not passed. One voter is in both majorities, and its clock has measured the whole TTL.
 //
-// A voter that falls more than MaxDeviationMs behind steps to cluster time, so no TTL starts before cluster time.
-// After a failure that can be any clock, so a TTL during which a voter can drift that far behind the latest clock starts at that one.
+// A voter that falls more than MaxDeviationMs behind steps to its cluster time, which after a failure can be any clock
+// that it measures. So no TTL starts before the latest of those, nor before a wall clock that awaits its acceptance.
 type Bounds struct {
 	Expiry, TTLStart int64
-	// Latest is the latest clock that agrees with cluster time, and MaxVoterLag its lead over the earliest voter.
-	Latest, MaxVoterLag int64
 	// ExpiryDelay is how far DelayExpiry has lowered Expiry.
 	ExpiryDelay int64
 	// PendingSlew is how far the steady clock has yet to slew forward.
@@ -85,18 +88,21 @@ func (r *Readings) GetBounds(ownID uint32, voters []Voter) Bounds {
 	bounds := Bounds{PendingSlew: r.reference - r.steady, LacksMajority: readingCount < quorum}
 	if rank := min(quorum, len(lower)); rank > 0 {
 		// Times are rounded down to milliseconds, so the start is rounded up.
-		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, max(upper[rank-1]-r.Offset, 0)+1
-		latest := r.getLatestOffset()
-		bounds.Latest, bounds.MaxVoterLag = latest-r.Offset, latest-lower[0]
+		bounds.Expiry, bounds.TTLStart = lower[len(lower)-rank]-r.Offset, max(upper[rank-1], r.getLatestOffset(voters))-r.Offset+1
 	}
 	return bounds
 }
 
-func (r *Readings) getLatestOffset() int64 {
-	latest := r.steady
+// getLatestOffset returns the latest clock to which one of the voters with a reading can step.
+// Those of a scattered placement have peers that this node does not measure.
+func (r *Readings) getLatestOffset(voters []Voter) int64 {
+	latest := r.Latest
+	if r.AwaitsAcceptance {
+		latest = max(latest, r.wall)
+	}
 	for _, peer := range r.peers {
-		if IsAgreement(peer.MinOffset, r.Offset) {
-			latest = max(latest, peer.MinOffset)
+		if IsAgreement(peer.MinOffset, r.Offset) && slices.Contains(voters, Voter{NodeID: peer.NodeID, StoreID: peer.StoreID}) {
+			latest = max(latest, peer.latest)
 		}
 	}
 	return latest
@@ -140,10 +146,6 @@ func (b *Bounds) GetTTLMargin(ttlMs uint64) uint64 {
 	if b == nil {
 		return 0
 	}
-	start := b.TTLStart
-	if b.MaxVoterLag+int64(ttlMs/driftDivisor) >= MaxDeviationMs {
-		start = max(start, b.Latest+1)
-	}
 	maxSlew := max((ttlMs+slewDivisor-1)/slewDivisor, min(uint64(b.PendingSlew), ttlMs/formerSlewDivisor))
-	return uint64(max(start-b.Expiry, 0)) + maxSlew
+	return uint64(max(b.TTLStart-b.Expiry, 0)) + maxSlew
 }

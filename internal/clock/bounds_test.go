@@ -46,12 +46,12 @@ func TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority(t *testing.T) {
 	require.Greater(t, slices.Min(starts), slices.Max(expiries))
 }
 
-func TestBounds_IgnoreAWrongMinorityWhileAllVotersAreConnected(t *testing.T) {
+func TestBounds_ExpireByTheMajorityAndStartATTLAtTheLatestClock(t *testing.T) {
 	for _, voter := range voters {
 		ownID := voter.NodeID
 		bounds := readClocks([]int64{8000, -1000, 0, 0, 0}, ownID, 0b11111).GetBounds(ownID, voters)
-		require.Equal(t, Bounds{TTLStart: 1, Latest: 8000, MaxVoterLag: 9000}, bounds)
-		require.EqualValues(t, 1+6, bounds.GetTTLMargin(60_000))
+		require.Equal(t, Bounds{TTLStart: 8001}, bounds)
+		require.EqualValues(t, 8001+6, bounds.GetTTLMargin(60_000))
 	}
 }
 
@@ -59,8 +59,25 @@ func TestTTLMargin_CoversTheStepOfALateVoter(t *testing.T) {
 	// The first three nodes are the voters.
 	offsets := []int64{-5000, -5000, 0, 0, 3000}
 	bounds := readClocks(offsets, 1, 0b11111).GetBounds(1, voters[:3])
-	require.EqualValues(t, 5001+90, bounds.GetTTLMargin(900_000), "a TTL starts at cluster time")
-	require.EqualValues(t, 8001+100, bounds.GetTTLMargin(1_000_000), "a voter can drift 10 s behind the latest clock")
+	require.EqualValues(t, 8001+1, bounds.GetTTLMargin(1000))
+	require.EqualValues(t, 8001+100, bounds.GetTTLMargin(1_000_000))
+}
+
+func TestTTLStart_IsLaterWithoutReadingsFromAMajority(t *testing.T) {
+	offsets := make([]int64, 5)
+	require.EqualValues(t, 1, readClocks(offsets, 1, 0b00111).GetBounds(1, voters[:3]).TTLStart)
+	require.EqualValues(t, 1+MaxDeviationMs, readClocks(offsets, 1, 0b00011).GetBounds(1, voters[:3]).TTLStart)
+}
+
+func TestTTLStart_CoversTheClocksThatOnlyAnotherVoterMeasures(t *testing.T) {
+	c := startCluster()
+	// Node 3 has reported before a step back, and node 4 is no voter.
+	for nodeID, latest := range map[uint32]int64{2: 7000, 3: hourMs, 4: 9000} {
+		c.RecordReport(nodeID, Report{HasClusterTime: true, Latest: latest})
+	}
+	c.UpdateOffsets(Samples{PeerSteady: []int64{0, 0, 0}, NodeCount: 4, Readings: []Reading{{NodeID: 2}, {NodeID: 3}, {NodeID: 4}}})
+	require.EqualValues(t, 7001, c.GetReadings().GetBounds(1, voters[:3]).TTLStart)
+	require.Zero(t, c.GetReadings().Latest, "a report must not pass on another report")
 }
 
 func TestBounds_StartATTLByTheOwnClockIfThePeersSamplesMayBeLate(t *testing.T) {
@@ -71,7 +88,7 @@ func TestBounds_StartATTLByTheOwnClockIfThePeersSamplesMayBeLate(t *testing.T) {
 
 func TestTTLMargin_CoversThePendingSlew(t *testing.T) {
 	c := startCluster()
-	repeatUpdate(c, 1, 8000)
+	c.UpdateOffsets(Samples{Wall: 8000, NodeCount: 1})
 	bounds := c.GetReadings().GetBounds(1, voters[:1])
 	require.EqualValues(t, 1+60, bounds.GetTTLMargin(60_000))
 	require.EqualValues(t, 1+8000, bounds.GetTTLMargin(12*hourMs))

@@ -57,7 +57,8 @@ type SteadyStore interface {
 //
 // A steady clock advances with monotonic time. It slews toward its node's wall
 // clock while the two agree, and ignores it otherwise. It starts from the peers'
-// steady clocks, else from the times that other nodes have reported, and only then from the wall clocks.
+// steady clocks, else from the times that other nodes have reported, and only then from the wall clocks,
+// which the StoredTime limits.
 // If the node's previous steady clock agrees with that time, it continues instead.
 // All values are offsets from the node's monotonic time, in milliseconds.
 type Cluster struct {
@@ -70,13 +71,17 @@ type Cluster struct {
 	updateCount, outvotedCount int
 	// excessLeadCount counts the consecutive updates in which limitLead has found a step due.
 	excessLeadCount int
-	reportedOffsets map[uint32]int64
-	store           SteadyStore
+	// The maps have fields of each node's last Report.
+	reportedOffsets, reportedLatest, reportedWalls map[uint32]int64
+	// isConfirmed is set once a wall clock has agreed with cluster time since the last start of all nodes.
+	isConfirmed bool
+	stored      storedTimeState
+	store       SteadyStore
 }
 
 // NewCluster returns a Cluster that has no time yet.
 func NewCluster() *Cluster {
-	c := &Cluster{reportedOffsets: map[uint32]int64{}}
+	c := &Cluster{reportedOffsets: map[uint32]int64{}, reportedLatest: map[uint32]int64{}, reportedWalls: map[uint32]int64{}}
 	c.steadyOffset.Store(unknownOffset)
 	return c
 }
@@ -118,13 +123,6 @@ func (c *Cluster) GetSteadyOffset() (offset int64, isStarted bool) {
 // wrong minority cannot decide alone.
 func (c *Cluster) AllowWallClocks() { c.mayStartFromWallClocks.Store(true) }
 
-// RecordReportedTime notes the cluster time of a node, which need not be a peer.
-func (c *Cluster) RecordReportedTime(nodeID uint32, offset int64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.reportedOffsets[nodeID] = offset
-}
-
 // AcceptWallClock steps the steady clock to wallOffset. The step lasts only if a
 // majority of the peers makes it too.
 func (c *Cluster) AcceptWallClock(wallOffset int64) {
@@ -162,11 +160,50 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		c.readings.Store(nil)
 		return
 	}
-	readings := &Readings{Offset: median, steady: steady, reference: steady, peers: samples.Readings}
+	if isUsable := c.stored.followClusterTime(median); !isUsable {
+		c.readings.Store(nil)
+		return
+	}
+	c.confirmClusterTime(median, samples.Wall)
+	c.readings.Store(c.buildReadings(median, steady, samples))
+}
+
+func (c *Cluster) buildReadings(median, steady int64, samples Samples) *Readings {
+	readings := &Readings{
+		Offset: median, Latest: samples.findLatestClock(median, steady), AwaitsAcceptance: !c.isConfirmed,
+		steady: steady, reference: steady, wall: samples.Wall, peers: samples.Readings,
+	}
 	if IsAgreement(steady, samples.Wall) {
 		readings.reference = max(steady, samples.Wall)
 	}
-	c.readings.Store(readings)
+	for index, peer := range readings.peers {
+		readings.peers[index].latest = peer.MinOffset
+		// A later report precedes a step back of cluster time.
+		if latest, isReported := c.reportedLatest[peer.NodeID]; isReported && latest <= peer.MinOffset+2*MaxDeviationMs {
+			readings.peers[index].latest = max(latest, peer.MinOffset)
+		}
+	}
+	return readings
+}
+
+// findLatestClock returns Readings.Latest.
+func (s Samples) findLatestClock(median, steady int64) int64 {
+	// A starting peer has only its wall clock.
+	offsets := slices.Clone(s.PeerWall)
+	for _, peer := range s.Readings {
+		offsets = append(offsets, peer.MinOffset)
+	}
+	latest := max(median, steady)
+	if 2*(len(offsets)+1) <= s.NodeCount {
+		// The missing clocks can outvote this one when they return.
+		latest += MaxDeviationMs
+	}
+	for _, offset := range offsets {
+		if IsAgreement(offset, median) {
+			latest = max(latest, offset)
+		}
+	}
+	return latest
 }
 
 // limitLead returns the steady clock, set back if it is about to disagree with a peer although both agree with the median.
@@ -199,7 +236,11 @@ func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {
 		offset, _ = selectMedian(slices.Collect(maps.Values(c.reportedOffsets)), 0)
 		return offset, true
 	default:
-		return selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
+		offset, isDecided = selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
+		if c.stored.latest != nil {
+			offset = c.stored.latest.limitWallClock(offset)
+		}
+		return offset, isDecided
 	}
 }
 

@@ -18,6 +18,7 @@ const ReplacedVoterAdvice = `restart their nodes with the data directories that 
 func (s *Status) listProblems() []Problem {
 	problems := slices.Concat(
 		describeReplicas(s.DivergedReplicas, "replicas have diverged", ""),
+		s.listClockProblems(),
 		s.listNodeProblems(),
 		describeReplicas(s.WaitingReplicas, "replicas wait for more voters or for trust-disks",
 			`Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`),
@@ -47,6 +48,17 @@ func (s *Status) listProblems() []Problem {
 		describeShards(SeverityWarning, s.ThrottledShards, "writes wait for flushes on %s"), s.listZoneProblems())
 	slices.SortStableFunc(problems, func(a, b Problem) int { return b.Severity.getRank() - a.Severity.getRank() })
 	return problems
+}
+
+func (s *Status) listClockProblems() []Problem {
+	index := slices.IndexFunc(s.Nodes, func(node NodeStatus) bool { return node.AwaitsAcceptClock })
+	if index < 0 {
+		return nil
+	}
+	return []Problem{{Severity: SeverityWarning, Summary: "cluster time awaits accept-clock",
+		Details: []string{fmt.Sprintf("Cluster time has continued from before the stop of all nodes, and the wall clocks differ from it by %s",
+			s.Nodes[index].getWallClockAhead())},
+		Advice: `If the wall clocks are right, run "onelog accept-clock". Otherwise correct them first. Until then, records can expire late.`}}
 }
 
 // problemKind classifies NodeStatus.Problem.
@@ -166,11 +178,15 @@ func describeSlowness(node NodeStatus) string {
 }
 
 func describeWallClock(node NodeStatus) string {
-	if clock.IsAgreement(node.WallClockAheadMs, 0) {
+	if node.AwaitsAcceptClock || clock.IsAgreement(node.WallClockAheadMs, 0) {
 		return ""
 	}
 	return fmt.Sprintf(`Node %d: its wall clock differs from cluster time by %s; correct it, or run "onelog accept-clock"`,
-		node.ID, (time.Duration(node.WallClockAheadMs) * time.Millisecond).Round(time.Second))
+		node.ID, node.getWallClockAhead())
+}
+
+func (n NodeStatus) getWallClockAhead() time.Duration {
+	return (time.Duration(n.WallClockAheadMs) * time.Millisecond).Round(time.Second)
 }
 
 func describePinning(node NodeStatus) string {

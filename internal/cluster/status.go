@@ -108,6 +108,8 @@ type NodeStatus struct {
 	RepairingCount int `json:"repairing_count"`
 	// WallClockAheadMs is the node's wall clock minus cluster time.
 	WallClockAheadMs int64 `json:"wall_clock_ahead_ms"`
+	// AwaitsAcceptClock is set while cluster time continues from before a stop of all nodes, and no wall clock agrees with it.
+	AwaitsAcceptClock bool `json:"awaits_accept_clock,omitempty"`
 	// LacksClusterTime is set while the node's replicas refuse requests for that reason.
 	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
 	// SlowReason is set while the node is much slower than its peers, and therefore yields its leaderships.
@@ -320,6 +322,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 		return node
 	}
 	node.WallClockAheadMs, node.MaxFormatVersion = reported.GetWallClockAheadMs(), format.GetSupportedVersion(reported)
+	node.AwaitsAcceptClock = reported.AwaitsAcceptClock
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -62,8 +63,8 @@ func (s *store) requireTimeSources() {
 	})
 }
 
-func (s *store) selectTimeSources(isStarting bool) (nodeIDs []uint32) {
-	topology, ownID := s.node.LoadTopology(), s.identity.NodeId
+// findShardPeers returns the set of ownID and the nodes that share a shard with it.
+func findShardPeers(topology *nodev1.Topology, ownID uint32) map[uint32]bool {
 	sharesShard := map[uint32]bool{ownID: true}
 	for _, placement := range topology.Shards {
 		if slices.Contains(placement.NodeIds, ownID) {
@@ -72,6 +73,24 @@ func (s *store) selectTimeSources(isStarting bool) (nodeIDs []uint32) {
 			}
 		}
 	}
+	return sharesShard
+}
+
+// measuresOtherClocks reports whether a node has peers that this one lacks.
+func (s *store) measuresOtherClocks(nodeID uint32) bool {
+	topology := s.node.LoadTopology()
+	ownPeers := findShardPeers(topology, s.identity.NodeId)
+	for peerID := range findShardPeers(topology, nodeID) {
+		if !ownPeers[peerID] {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *store) selectTimeSources(isStarting bool) (nodeIDs []uint32) {
+	topology, ownID := s.node.LoadTopology(), s.identity.NodeId
+	sharesShard := findShardPeers(topology, ownID)
 	if !isStarting && len(sharesShard) > 1 {
 		return nil
 	}
@@ -83,21 +102,51 @@ func (s *store) selectTimeSources(isStarting bool) (nodeIDs []uint32) {
 	return nodeIDs
 }
 
-// recordReportedTime takes the cluster time from a status that was requested at the monotonic requestTime.
+// addClockStatus sets the fields that recordReportedTime reads.
+func (s *store) addClockStatus(status *nodev1.NodeStatus) {
+	clusterClock, now := s.transport.GetClusterClock(), s.transport.GetElapsedMilli()
+	status.WallClockMs = s.config.Clock.GetUnixMilli()
+	if stored, isKnown := clusterClock.GetStoredTime(); isKnown {
+		status.StoredTimeMs, status.StoredTimeGeneration = now+stored.Offset, stored.Generation
+	}
+	if readings := clusterClock.GetReadings(); readings != nil {
+		status.ClusterTimeMs, status.LatestClockMs = uint64(max(now+readings.Offset, 0)), now+readings.Latest
+		status.AwaitsAcceptClock = readings.AwaitsAcceptance
+	}
+}
+
+// recordReportedTime takes the clocks from a status that was requested at the monotonic requestTime.
 // Every node is asked before a replica serves, so one running node keeps the time of a cluster of any size.
 func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, requestTime int64) {
+	now := s.transport.GetElapsedMilli()
 	// Only a pause makes a status so late, and every node is asked again after one.
-	if now := s.transport.GetElapsedMilli(); status.ClusterTimeMs != 0 && now-requestTime <= clock.MaxSampleDelayMs {
-		s.transport.GetClusterClock().RecordReportedTime(nodeID, int64(status.ClusterTimeMs)-now)
+	if status.WallClockMs == 0 || now-requestTime > clock.MaxSampleDelayMs {
+		return
 	}
+	report := clock.Report{
+		Wall: status.WallClockMs - now, HasClusterTime: status.ClusterTimeMs != 0, Offset: int64(status.ClusterTimeMs) - now,
+		Latest: math.MinInt64, AwaitsAcceptance: status.AwaitsAcceptClock,
+	}
+	// This node's own readings are more recent.
+	if s.measuresOtherClocks(nodeID) {
+		report.Latest = status.LatestClockMs - now
+	}
+	if status.StoredTimeMs != 0 {
+		report.Stored = &clock.StoredTime{Generation: status.StoredTimeGeneration, Offset: status.StoredTimeMs - now}
+	}
+	s.transport.GetClusterClock().RecordReport(nodeID, report)
 }
 
 // allowWallClocks runs before the worker reports that it is ready. A replica that
 // has caught up proves that a majority of its shard has been heard.
 func (w *worker) allowWallClocks() {
-	if !w.store.hasServed.Load() && slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return hosted.IsServing() }) {
-		w.store.hasServed.Store(true)
-		w.store.transport.GetClusterClock().AllowWallClocks()
+	s := w.store
+	if !s.hasServed.Load() && slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return hosted.IsServing() }) {
+		s.hasServed.Store(true)
+	}
+	// A peer that has just connected may have a later stored time.
+	if w.clockReadings == nil && s.hasServed.Load() && s.hasQueriedTopologies() {
+		s.transport.GetClusterClock().AllowWallClocks()
 	}
 }
 

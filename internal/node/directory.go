@@ -26,6 +26,8 @@ const (
 	formerNodesName = "former-nodes"
 	// clockLeadsName holds the result of transport.Transport.EncodeClockLeads.
 	clockLeadsName = "clock-leads"
+	// storedTimeName holds a storedTimePayload.
+	storedTimeName = "cluster-time"
 	// discardName exists while a store is being created or erased. A start that
 	// finds it deletes the store, which makes both steps atomic. It lists the store IDs that may be erased.
 	discardName = "discard"
@@ -131,7 +133,7 @@ func (d directory) eraseStore() error {
 		return err
 	}
 	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix,
-		identityName+disk.TemporarySuffix, topologyName+disk.TemporarySuffix, damagedName, clockLeadsName, formerNodesName); err != nil {
+		identityName+disk.TemporarySuffix, topologyName+disk.TemporarySuffix, damagedName, clockLeadsName, storedTimeName, formerNodesName); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)

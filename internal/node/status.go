@@ -62,7 +62,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())
 	}
-	status.WallClockMs, status.ClusterTimeMs = s.config.Clock.GetUnixMilli(), s.getClusterTime(s.transport.GetElapsedMilli())
+	s.addClockStatus(status)
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())
 	}

@@ -134,6 +134,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 
 	s.startClientLoops()
 	s.keepClockLeads()
+	s.keepStoredTime()
 	s.requireTimeSources()
 	s.transport.SetDialing(false)
 	s.queryAllTopologies()

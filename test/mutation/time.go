@@ -72,19 +72,44 @@ var timeMutations = []mutation{
 		tests:        []testName{{"internal/server", "TestHTTP_CountsTheCallAgeFromTheHeaders"}},
 	},
 	{
-		name:         "ttl_ignores_opposite_clock",
-		replacements: []replacement{{"internal/clock/bounds.go", "start = max(start, b.Latest+1)", ""}},
-		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByClocksOnBothSidesOfClusterTime")},
-	},
-	{
-		name:         "ttl_starts_before_cluster_time",
-		replacements: []replacement{{"internal/clock/bounds.go", "max(upper[rank-1]-r.Offset, 0)", "upper[rank-1]-r.Offset"}},
+		name:         "ttl_ignores_latest_clock",
+		replacements: []replacement{{"internal/clock/bounds.go", "max(upper[rank-1], r.getLatestOffset(voters))", "max(upper[rank-1], r.Offset)"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheStepOfLateVoters")},
 	},
 	{
-		name:         "ttl_ignores_drift",
-		replacements: []replacement{{"internal/clock/bounds.go", "ttlMs/driftDivisor", "0"}},
-		tests:        []testName{{"internal/clock", "TestTTLMargin_CoversTheStepOfALateVoter"}},
+		name:         "ttl_ignores_missing_clocks",
+		replacements: []replacement{{"internal/clock/cluster.go", "latest += MaxDeviationMs", ""}},
+		tests:        []testName{{"internal/clock", "TestTTLStart_IsLaterWithoutReadingsFromAMajority"}},
+	},
+	{
+		name:         "ttl_ignores_peers_of_voters",
+		replacements: []replacement{{"internal/clock/bounds.go", "latest = max(latest, peer.latest)", ""}},
+		tests:        []testName{{"internal/clock", "TestTTLStart_CoversTheClocksThatOnlyAnotherVoterMeasures"}},
+	},
+	{
+		name:         "ttl_ignores_unaccepted_wall_clock",
+		replacements: []replacement{{"internal/clock/bounds.go", "latest = max(latest, r.wall)", ""}},
+		tests:        []testName{nameSimulationTest("TestStoredTime_ServesExactlyOnceAndShortensNoTTLAfterALongOutage")},
+	},
+	{
+		name:         "start_goes_behind_stored_time",
+		replacements: []replacement{{"internal/clock/stored.go", "wall < t.Offset ||", ""}},
+		tests:        []testName{nameSimulationTest("TestStoredTime_LetsNoHeldCallApplyAgainAfterAStartWithEarlierClocks")},
+	},
+	{
+		name:         "start_believes_any_later_wall_clock",
+		replacements: []replacement{{"internal/clock/stored.go", "|| wall > t.Offset+MaxBelievedOutage.Milliseconds()", ""}},
+		tests:        []testName{nameSimulationTest("TestStoredTime_LimitsTheWallClocksOfAStartOfAllNodes")},
+	},
+	{
+		name:         "stored_time_outlives_step_back",
+		replacements: []replacement{{"internal/clock/stored.go", "s.latest.Generation++", ""}},
+		tests:        []testName{nameSimulationTest("TestStoredTime_OfNodesThatMissedAStepDecidesNoStart")},
+	},
+	{
+		name:         "step_precedes_its_save",
+		replacements: []replacement{{"internal/clock/cluster.go", "!isUsable {", "!isUsable && false {"}},
+		tests:        []testName{{"internal/clock", "TestStoredTime_IsSavedBeforeAStepTakesEffect"}},
 	},
 	{
 		name:         "clock_lead_is_unlimited",
@@ -120,11 +145,6 @@ var timeMutations = []mutation{
 		name:         "expiry_by_median",
 		replacements: []replacement{{"internal/clock/bounds.go", "lower[len(lower)-rank]", "lower[(len(lower)-1)/2]"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges")},
-	},
-	{
-		name:         "ttl_starts_at_median",
-		replacements: []replacement{{"internal/clock/bounds.go", "upper[rank-1]", "upper[(len(upper)-1)/2]"}},
-		tests:        []testName{{"internal/clock", "TestBounds_StartNoTTLBeforeTheExpiryTimeOfAnyOtherMajority"}},
 	},
 	{
 		name:         "restart_advances_steady_clock",

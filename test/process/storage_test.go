@@ -93,7 +93,7 @@ func TestEngine_WritesNoWALFileAndNoUnflushedValue(t *testing.T) {
 			logCopyCount += bytes.Count(content, value)
 			continue
 		}
-		require.Regexp(t, `^(LOCK|clock-leads|store-[0-9a-f]{16}|(identity|topology)(\.copy|\.tmp)?|tables/(LOCK|FORMAT\.tmp|POSITIONS|store-[0-9a-f]{16}|(FORMAT|MANIFEST-\d+)(\.copy)?|OPTIONS-\d+|marker\..*|.*\.sst))$`, name)
+		require.Regexp(t, `^(LOCK|clock-leads|cluster-time(\.tmp)?|store-[0-9a-f]{16}|(identity|topology)(\.copy|\.tmp)?|tables/(LOCK|FORMAT\.tmp|POSITIONS|store-[0-9a-f]{16}|(FORMAT|MANIFEST-\d+)(\.copy)?|OPTIONS-\d+|marker\..*|.*\.sst))$`, name)
 		require.False(t, bytes.Contains(content, value), "%s holds the unflushed value", name)
 		if path.Ext(name) == ".sst" {
 			tableCount++

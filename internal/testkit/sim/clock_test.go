@@ -47,8 +47,14 @@ func (s *simulation) applyPayment() (requireReplay func()) {
 // requireExactTTL also requires that writes in a session work.
 func (s *simulation) requireExactTTL() {
 	s.t.Helper()
+	s.requireTTLWithMargin(0)
+}
+
+// requireTTLWithMargin requires that a TTL lasts longer by margin, which is the lead of the latest clock.
+func (s *simulation) requireTTLWithMargin(margin time.Duration) {
+	s.t.Helper()
 	key := s.putToken(2 * time.Second)
-	time.Sleep(time.Second)
+	time.Sleep(time.Second + margin)
 	require.Equal(s.t, "token", s.readValue(key))
 	time.Sleep(1100 * time.Millisecond)
 	require.Empty(s.t, s.readValue(key))
@@ -117,9 +123,12 @@ func TestClockStep_ExpiresNothingWhenAllReplicasOfAShardRestart(t *testing.T) {
 	})
 }
 
-// restartAll makes cluster time believe wall clocks that are off by offset.
+// restartAll makes cluster time believe wall clocks that are off by offset, as in data directories of an earlier release.
 func (s *simulation) restartAll(offset time.Duration) {
 	s.crashNodes(simdisk.PowerLoss, s.nodes...)
+	for _, machine := range s.nodes {
+		removePath("/cluster-time")(s.t, machine, "")
+	}
 	setClocks(offset, s.nodes...)
 	s.startNodes()
 	s.waitUntilHealthy()

@@ -69,7 +69,7 @@ func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
 				setClocks(offset, s.nodes[:2]...)
 				s.acceptWallClocks()
 				time.Sleep(time.Second)
-				s.requireExactTTL()
+				s.requireTTLWithMargin(offset)
 				s.requireFullTTL(func() { fault(s) })
 			})
 		})
@@ -270,6 +270,8 @@ func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
 }
 
 func TestTTL_IsNotShortenedByAChangeOfVoters(t *testing.T) {
+	// A rebuilt node starts from the earliest of its peers' clocks, so the late ones remain a majority.
+	expectedMargins := map[string]time.Duration{"drain": 0, "lost disk": 8 * time.Second}
 	for name, replaceVoter := range map[string]func(*simulation, *simNode){
 		"drain": (*simulation).drainAndWait,
 		"lost disk": func(s *simulation, machine *simNode) {
@@ -305,9 +307,9 @@ func TestTTL_IsNotShortenedByAChangeOfVoters(t *testing.T) {
 					leader.crashProcess(simdisk.ProcessCrash)
 					leader.startProcess()
 				})
-				// The delay has ended with that TTL.
+				// The delay has ended with that TTL, and only the lead of the latest clock remains.
 				time.Sleep(time.Second)
-				s.requireExactTTL()
+				s.requireTTLWithMargin(expectedMargins[name])
 			})
 		})
 	}

@@ -20,18 +20,23 @@ func (s *simulation) newStreamIncrementer(retention time.Duration) incrementer {
 	return func(ctx context.Context, key []byte, index int) error {
 		message := newIncrement(key)
 		message.Idempotency, message.TimeoutMs = newIdempotency(index, retention), request.ConvertTimeout(callerTimeout)
-		stream, err := onelogv1.NewKVClient(s.nodes[index%len(s.nodes)].connection).Stream(ctx)
-		if err == nil {
-			err = stream.Send(&onelogv1.RequestBatch{Requests: []*onelogv1.Request{message}})
-		}
-		for err == nil {
-			var batch *onelogv1.ResponseBatch
-			if batch, err = stream.Recv(); len(batch.GetResponses()) > 0 {
-				return client.GetError(batch.Responses[0])
-			}
-		}
-		return err
+		return s.nodes[index%len(s.nodes)].sendOnNewStream(ctx, message)
 	}
+}
+
+// sendOnNewStream returns the error of the response.
+func (n *simNode) sendOnNewStream(ctx context.Context, message *onelogv1.Request) error {
+	stream, err := onelogv1.NewKVClient(n.connection).Stream(ctx)
+	if err == nil {
+		err = stream.Send(&onelogv1.RequestBatch{Requests: []*onelogv1.Request{message}})
+	}
+	for err == nil {
+		var batch *onelogv1.ResponseBatch
+		if batch, err = stream.Recv(); len(batch.GetResponses()) > 0 {
+			return client.GetError(batch.Responses[0])
+		}
+	}
+	return err
 }
 
 func (s *simulation) newClientIncrementer(retention time.Duration) incrementer {

@@ -1,0 +1,72 @@
+package clock
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func startAllNodes(c *Cluster, wall int64) {
+	c.AllowWallClocks()
+	c.UpdateOffsets(Samples{Wall: wall, PeerWall: []int64{wall, wall}, NodeCount: 3, IsComplete: true})
+}
+
+func TestStoredTime_BoundsAStartFromWallClocks(t *testing.T) {
+	limit := MaxBelievedOutage.Milliseconds()
+	for wall, expected := range map[int64]int64{-hourMs: 0, -1: 0, 1: 1, limit: limit, limit + 1: 0} {
+		c := NewCluster()
+		// Only the second is the latest.
+		for nodeID, stored := range []StoredTime{{1, -hourMs}, {1, 0}, {0, hourMs}} {
+			c.RecordReport(uint32(nodeID), Report{Wall: wall, Stored: &stored})
+		}
+		startAllNodes(c, wall)
+		requireOffset(t, c, expected)
+		require.Equal(t, !IsAgreement(wall, expected), c.GetReadings().AwaitsAcceptance)
+	}
+}
+
+func TestStoredTime_IsSavedBeforeAStepTakesEffect(t *testing.T) {
+	c := NewCluster()
+	saveRequests := c.RequireSaves(&StoredTime{})
+	startAllNodes(c, 0)
+	requireOffset(t, c, 0)
+	require.Empty(t, saveRequests)
+	for _, expected := range []StoredTime{{0, hourMs}, {1, -hourMs}} {
+		c.AcceptWallClock(expected.Offset)
+		repeatUpdate(c, 2, expected.Offset)
+		requireUnknown(t, c)
+		require.Len(t, saveRequests, 1)
+		<-saveRequests
+		stored, _ := c.GetStoredTime()
+		require.Equal(t, expected, stored)
+		c.ConfirmSave(stored)
+		repeatUpdate(c, 1, expected.Offset)
+		requireOffset(t, c, expected.Offset)
+	}
+}
+
+func TestStoredTime_TakesTheGenerationOnlyOfATimeThatAgrees(t *testing.T) {
+	c := startCluster()
+	c.RecordReport(2, Report{Stored: &StoredTime{Generation: 2, Offset: 5}})
+	c.RecordReport(3, Report{Stored: &StoredTime{Generation: 3, Offset: -hourMs}})
+	stored, _ := c.GetStoredTime()
+	require.Equal(t, StoredTime{Generation: 2}, stored)
+}
+
+func TestAwaitsAcceptance_EndsOnceAnotherNodeConfirmsClusterTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		report   Report
+		expected bool
+	}{
+		"it waits too":            {Report{Wall: hourMs, HasClusterTime: true, AwaitsAcceptance: true}, true},
+		"it has no cluster time":  {Report{Wall: hourMs}, true},
+		"its wall clock agrees":   {Report{}, false},
+		"it ignores a wall clock": {Report{Wall: hourMs, HasClusterTime: true}, false},
+	} {
+		c := NewCluster()
+		c.RecordReport(2, test.report)
+		c.UpdateOffsets(Samples{Wall: hourMs, PeerSteady: []int64{0}, Readings: []Reading{{NodeID: 2}}, NodeCount: 2, IsComplete: true})
+		require.Equal(t, test.expected, c.GetReadings().AwaitsAcceptance, name)
+		require.Equal(t, test.expected, c.GetReadings().GetBounds(1, voters[:2]).TTLStart > hourMs, name)
+	}
+}

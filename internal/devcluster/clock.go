@@ -1,0 +1,29 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+)
+
+// AcceptWallClock steps cluster time to the host's clock if it awaits that, as it does after a long stop.
+func (c *Cluster) AcceptWallClock(ctx context.Context) error {
+	// A node that does not answer follows the others.
+	statuses, _ := c.GetStatuses(ctx)
+	for _, status := range statuses {
+		if !status.AwaitsAcceptClock {
+			continue
+		}
+		admin, err := cluster.ConnectExpecting(ctx, c.dialer.Dial, c.GetEndpoints(), status.ClusterId, nil)
+		if err == nil {
+			defer admin.Close()
+			_, err = admin.AcceptWallClocks(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("accept the wall clock: %w", err)
+		}
+		break
+	}
+	return nil
+}

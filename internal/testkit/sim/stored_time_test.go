@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// runWithoutWorkload ends the workload and its short TTLs, because its model has no steps.
+func runWithoutWorkload(t *testing.T, scenario func(s *simulation)) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		time.Sleep(4 * time.Second)
+		scenario(s)
+	})
+}
+
+// rebootAll cuts the power of all nodes, and starts them with wall clocks that are off by offset.
+func (s *simulation) rebootAll(offset time.Duration) {
+	s.crashNodes(simdisk.PowerLoss, s.nodes...)
+	setClocks(offset, s.nodes...)
+	s.startNodes()
+	s.waitUntilHealthy()
+}
+
+// requireClusterTime allows for the age of the stored time and for the downtime.
+func (s *simulation) requireClusterTime(expectedOffset time.Duration, awaitsAcceptance bool) {
+	s.t.Helper()
+	for _, machine := range s.nodes {
+		status := machine.requireStatus()
+		require.InDelta(s.t, time.Now().Add(expectedOffset).UnixMilli(), status.ClusterTimeMs, clock.MaxDeviationMs, machine.host)
+		require.Equal(s.t, awaitsAcceptance, status.AwaitsAcceptClock, machine.host)
+	}
+}
+
+func TestStoredTime_LimitsTheWallClocksOfAStartOfAllNodes(t *testing.T) {
+	for offset, isBelieved := range map[time.Duration]bool{14 * time.Minute: true, 16 * time.Minute: false, 8 * time.Hour: false, -time.Minute: false} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runWithoutWorkload(t, func(s *simulation) {
+				requireReplay, key := s.applyPayment(), s.putToken(15*time.Minute)
+				s.rebootAll(offset)
+				if isBelieved {
+					s.requireClusterTime(offset, false)
+				} else {
+					s.requireClusterTime(0, true)
+					setClocks(0, s.nodes...)
+					time.Sleep(time.Second)
+					s.requireClusterTime(0, false)
+				}
+				s.requireExactTTL()
+				requireReplay()
+				require.Equal(s.t, "token", s.readValue(key))
+			})
+		})
+	}
+}
+
+func TestStoredTime_ServesExactlyOnceAndShortensNoTTLAfterALongOutage(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		const outage = time.Hour
+		requireReplay, earlierKey := s.applyPayment(), s.putToken(outage/2)
+		s.rebootAll(outage)
+		// No process is left that has seen the start of all nodes.
+		for _, machine := range s.nodes {
+			machine.crashProcess(simdisk.ProcessCrash)
+			machine.startProcess()
+			s.waitUntilHealthy()
+		}
+		s.requireClusterTime(0, true)
+		status := s.requireClusterStatus()
+		require.True(s.t, status.Healthy)
+		require.Contains(s.t, status.Health.Problems[0].Advice, "onelog accept-clock")
+
+		requireReplay()
+		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
+		require.Equal(s.t, "token", s.readValue(earlierKey))
+		s.requireFullTTL(s.acceptWallClocks)
+		s.requireClusterTime(outage, false)
+		require.Empty(s.t, s.readValue(earlierKey))
+		requireReplay()
+		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
+	})
+}
+
+func TestStoredTime_OfNodesThatMissedAStepDecidesNoStart(t *testing.T) {
+	for _, step := range []time.Duration{8 * time.Hour, -8 * time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			runWithoutWorkload(t, func(s *simulation) {
+				s.acceptClocks(-step)
+				s.crashNodes(simdisk.PowerLoss, s.nodes[:2]...)
+				s.acceptClocks(0)
+				key := s.putToken(time.Hour)
+				s.rebootAll(0)
+				s.requireClusterTime(0, false)
+				require.Equal(s.t, "token", s.readValue(key))
+			})
+		})
+	}
+}
+
+// The shard has no entry from the later time, and nobody measures the delay of the call.
+func TestStoredTime_LetsNoHeldCallApplyAgainAfterAStartWithEarlierClocks(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		const step, retention = 75 * time.Second, 10 * time.Second
+		s.rebootAll(step)
+		repeat := newIncrement(s.getKey(testedShard, "balance"))
+		repeat.Idempotency = newIdempotency(0, retention)
+		held := repeat.CloneVT()
+		held.RetryDeadlineMs = uint64(time.Now().Add(step + request.MinRetryDuration).UnixMilli())
+		s.rebootAll(0)
+		s.applyRequest(repeat)
+		for endTime := time.Now().Add(retention + request.MinRetryDuration + 24*time.Second); time.Now().Before(endTime); time.Sleep(time.Second) {
+			s.applyRequest(newIncrement(s.getKey(testedShard, "other")))
+		}
+		err := s.nodes[0].sendOnNewStream(s.ctx, held)
+		require.Equal(s.t, "1", s.readValue(repeat.Operations[0].Key))
+		require.ErrorIs(s.t, err, client.ErrUnknown)
+	})
+}
+
+func TestStoredTime_IsKeptOnFullDisksWithFewWrites(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		exhaustDisks(s.nodes)
+		var writeCount atomic.Int64
+		s.nodes[0].setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindWrite && strings.Contains(operation.Path, "cluster-time") {
+				writeCount.Add(1)
+			}
+			return nil
+		})
+		time.Sleep(time.Minute)
+		require.InDelta(s.t, 24, writeCount.Load(), 2)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		restoreDisks(s.nodes)
+		s.rebootAll(8 * time.Hour)
+		s.requireClusterTime(0, true)
+	})
+}
+
+func TestStoredTime_ThatIsUnreadableComesFromThePeers(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		for _, machine := range s.nodes[1:] {
+			require.NoError(s.t, disk.ReplaceFile(machine.getDisk().Mount(), dataDirectory+"/cluster-time", make([]byte, 2*disk.BlockSize)))
+		}
+		s.rebootAll(8 * time.Hour)
+		s.requireClusterTime(0, true)
+	})
+}
