@@ -68,19 +68,22 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 	if kind == kindScan {
 		return nil
 	}
-	load.meanClientLoad += (float32(task.ClientLoad) - load.meanClientLoad) / loadSampleCount
-	// Go clients apply the plain limit. A refusal by the node costs it CPU, so it leaves them a margin.
-	roomCount, limitPercent := SharedTaskCount-load.taskCount, 150
-	if load.isLight(task) {
-		roomCount, limitPercent = SharedTaskCount/2, 200
+	rules, roomCount := task.getRules(), SharedTaskCount-load.taskCount
+	if rules.obeysOverloadLimit {
+		load.meanClientLoad += (float32(task.ClientLoad) - load.meanClientLoad) / loadSampleCount
+		// Go clients apply the plain limit. A refusal by the node costs it CPU, so it leaves them a margin.
+		limitPercent := 150
+		if load.isLight(task) {
+			roomCount, limitPercent = SharedTaskCount/2, 200
+		}
+		if s.leader != nil && s.leader.limiters[kind].HasBacklog() {
+			s.leader.limiters[kind].RecordTimeout(task.getTimeoutMs())
+		}
+		if s.leader != nil && !s.leader.limiters[kind].AdmitRequest(s.taskCounts[kind], limitPercent) {
+			return newBacklogRefusal()
+		}
 	}
-	if s.leader != nil && s.leader.limiters[kind].HasBacklog() {
-		s.leader.limiters[kind].RecordTimeout(task.getTimeoutMs())
-	}
-	if s.leader != nil && !s.leader.limiters[kind].AdmitRequest(s.taskCounts[kind], limitPercent) {
-		return newBacklogRefusal()
-	}
-	if s.GetTaskCount() > roomCount {
+	if s.GetTaskCount() > roomCount && rules.obeysCountLimit {
 		return kv.NewTransientRefusal(request.ReasonShardLimit, "the shard has too many requests in progress")
 	}
 	return nil
@@ -89,7 +92,8 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 // shedTask refuses a queued task of a heavy client, if the shard's tasks far exceed their limit.
 func (s *Shard) shedTask(task *Task) (isShed bool) {
 	kind := task.getKind()
-	if kind == kindScan || s.leader == nil || !s.leader.limiters[kind].IsFarExceeded(s.taskCounts[kind]) || s.scratch.load.isLight(task) {
+	if kind == kindScan || s.leader == nil || !s.leader.limiters[kind].IsFarExceeded(s.taskCounts[kind]) ||
+		s.scratch.load.isLight(task) || !task.getRules().obeysOverloadLimit {
 		return false
 	}
 	s.finishTask(task, newBacklogRefusal())

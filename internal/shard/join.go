@@ -27,7 +27,8 @@ func (s *Shard) joinOriginal(task *Task) bool {
 		}
 		return false
 	}
-	if !isSameWrite(original.Request, task.Request) || !s.dropOtherCalls(original, task) {
+	// A task of another class must not share a refusal.
+	if original.Class != task.Class || !isSameWrite(original.Request, task.Request) || !s.dropOtherCalls(original, task) {
 		return false
 	}
 	task.nextRetry, original.nextRetry = original.nextRetry, task

@@ -44,11 +44,13 @@ type testHost struct {
 	clockReadings       *clock.Readings
 	isThrottled, isFull bool
 	isRestoring         bool
+	flags               transport.Flags
 	// entries is the log from index 2 on.
 	entries []*raftpb.Entry
 	// completions are the syncs and loads in progress.
-	completions []func()
-	responses   []*onelogv1.Response
+	completions     []func()
+	responses       []*onelogv1.Response
+	responsesByTask map[*Task]*onelogv1.Response
 }
 
 func (h *testHost) SendMessage(m *wire.Message)        { h.group.messages = append(h.group.messages, *m) }
@@ -56,7 +58,7 @@ func (h *testHost) GetStream(uint32) *consensus.Stream { return nil }
 func (h *testHost) GetNodeID() uint32                  { return h.nodeID }
 func (h *testHost) Require()                           {}
 func (h *testHost) GetLiveStoreID() uint64             { return testStoreID }
-func (h *testHost) GetFlags() transport.Flags          { return 0 }
+func (h *testHost) GetFlags() transport.Flags          { return h.flags }
 func (h *testHost) IsCongested() bool                  { return false }
 func (h *testHost) IsSuspect() bool                    { return false }
 
@@ -96,8 +98,8 @@ func (h *testHost) HoldResponse(g *consensus.Group, m wire.Message) {
 	h.completions = append(h.completions, func() { g.ReleaseResponse(&m) })
 }
 
-func (h *testHost) Reply(_ *Task, response *onelogv1.Response) {
-	h.responses = append(h.responses, response)
+func (h *testHost) Reply(task *Task, response *onelogv1.Response) {
+	h.responses, h.responsesByTask[task] = append(h.responses, response), response
 }
 
 // newTestGroup returns a shard that node 1 leads.
@@ -105,7 +107,7 @@ func newTestGroup(t *testing.T, voterCount uint32) *testGroup {
 	g, membership := &testGroup{t: t, hosts: []*testHost{nil}}, &nodev1.Membership{Version: 1}
 	for nodeID := uint32(1); nodeID <= voterCount; nodeID++ {
 		membership.Members = append(membership.Members, &nodev1.Member{ReplicaId: uint64(nodeID), NodeId: nodeID, StoreId: testStoreID})
-		g.hosts = append(g.hosts, &testHost{group: g, nodeID: nodeID, clusterTime: testClusterTime})
+		g.hosts = append(g.hosts, &testHost{group: g, nodeID: nodeID, clusterTime: testClusterTime, responsesByTask: map[*Task]*onelogv1.Response{}})
 	}
 	for _, h := range g.hosts[1:] {
 		var err error

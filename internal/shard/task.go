@@ -15,8 +15,6 @@ import (
 const (
 	// maxEntryBytes ends an entry. One request can take it past that.
 	maxEntryBytes = 256 << 10
-	// maxWaitingTicks bounds the wait for an election, a transfer or a flush.
-	maxWaitingTicks = 20
 	// maxFetchCount bounds the fetches that flushes can invalidate for one task.
 	maxFetchCount = 16
 )
@@ -31,6 +29,8 @@ type Sink interface {
 type Task struct {
 	kv.Task
 	Shard uint32
+	// Class selects the rules by which the task may be refused.
+	Class request.Class
 	Sink  Sink
 	// Size is the bytes that the node's admission control counted.
 	Size int
@@ -62,11 +62,6 @@ type Task struct {
 	viewTime   *shardtime.Time
 	scanTime   uint64
 	scanStatus kv.ReadStatus
-}
-
-// IsAbandoned reports whether nobody waits for the response at time now.
-func (t *Task) IsAbandoned(now int64) bool {
-	return t.TimeoutMs != 0 && now-t.ArrivedAt > int64(t.TimeoutMs) || t.Context != nil && t.Context.Err() != nil
 }
 
 // RunScan runs one step of a scan outside the worker, and reports whether the page needs another.
@@ -104,159 +99,6 @@ func (s *Shard) StartTasks(quotaBytes int) (startedBytes int, hasBacklog bool) {
 		}
 	}
 	return startedBytes, s.backlog.getCount() > 0
-}
-
-func (s *Shard) startTask(task *Task) {
-	consistency := task.GetConsistency()
-	switch {
-	case task.IsAbandoned(s.host.GetElapsedMilli()):
-		s.dropTask(task)
-	case !s.IsActive(), s.IsDamaged() && s.leader == nil:
-		s.redirectTask(task, 0)
-	case s.MayBeOldOnlyVoter():
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority,
-			fmt.Sprintf("shard %d has too few voters for its replica count on this node, whose disk may be old: start the shard's other nodes", s.GetShard())))
-	case consistency == onelogv1.Consistency_CONSISTENCY_STALE && s.IsServing() && s.checkFreshness():
-		s.runLocalRead(task)
-	case consistency == onelogv1.Consistency_CONSISTENCY_STALE && s.IsServing() && s.leader == nil:
-		// A leader instead confirms the read like a linearizable one.
-		s.refuseStaleRead(task)
-	case consistency == onelogv1.Consistency_CONSISTENCY_FOLLOWER && s.IsServing() && s.leader == nil && s.HasLeader():
-		task.Trace.enterStage(StageReadConfirmation)
-		s.awaitReadIndex(task)
-	case s.leader == nil && !s.AwaitsElection():
-		s.redirectTask(task, 0)
-	case s.leader != nil && !s.HasLiveMajority():
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority, fmt.Sprintf("shard %d has no live majority", s.GetShard())))
-	case s.LacksWriteQuorum() && task.IsWrite():
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoMajority,
-			fmt.Sprintf("shard %d has too few voters for its replica count: replace the lost nodes, or run onelog set-replicas", s.GetShard())))
-	case s.LacksSpace() && s.leader != nil && request.AddsData(task.Request):
-		s.refuseUnlessRepeat(task, "the disks of shard %d are full, so it accepts only reads and deletes until space is free: see onelog status")
-	case s.IsOutOfSpace() && s.leader != nil && task.IsWrite() && task.Request.Idempotency != nil:
-		// Its record outlasts the shortage, and the rest of the reserve is for the rewrites.
-		s.refuseUnlessRepeat(task, "the disks of shard %d have no space for an idempotency record: delete without an idempotency key until space is free")
-	case task.IsWrite() && s.leader != nil && s.leader.isStalled():
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonCommitStalled, fmt.Sprintf("a majority of shard %d cannot append, because its disks are full or stalled: see onelog status", s.GetShard())))
-	case task.IsWrite() && s.refusesWrites && s.IsThrottled():
-		s.finishTask(task, s.newThrottledRefusal())
-	case task.IsWrite() && s.mustWait(), !s.IsReadyLeader():
-		s.waiting = append(s.waiting, task)
-	case task.IsWrite():
-		s.evaluateTask(task)
-	default:
-		task.term = s.GetTerm()
-		s.runLocalRead(task)
-	}
-}
-
-// refuseUnlessRepeat refuses a write for lack of disk space, with a message that formats the shard's ID. It answers a repeat,
-// which stores nothing, because retention time advances meanwhile.
-func (s *Shard) refuseUnlessRepeat(task *Task, format string) {
-	hasResult, isResolved := false, true
-	if task.Request.Idempotency != nil && !s.leader.isStalled() && !s.mustWait() {
-		hasResult, isResolved = s.leader.evaluator.FindResult(&task.Task, s.getTime(), &s.scratch.Evaluation)
-	}
-	switch {
-	case !isResolved:
-		s.fetchRecords(task)
-	case hasResult:
-		s.evaluateTask(task)
-	default:
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonDiskFull, fmt.Sprintf(format, s.GetShard())))
-	}
-}
-
-// dropTask ends an abandoned task. A retry that has joined it starts instead.
-func (s *Shard) dropTask(task *Task) {
-	for task != nil && task.IsAbandoned(s.host.GetElapsedMilli()) {
-		retry := s.promoteRetry(task)
-		s.finishTask(task, request.NewRefusal(0, request.NewAbandonedError()))
-		task = retry
-	}
-	if task != nil {
-		s.startTask(task)
-	}
-}
-
-// mustWait reports whether the replica expects to take writes soon, but cannot now.
-func (s *Shard) mustWait() bool {
-	if s.leader == nil {
-		return s.IsActive() && s.AwaitsElection()
-	}
-	return s.leader.evaluator == nil || s.IsTransferring() || s.IsThrottled() || s.getTime() == 0
-}
-
-// canLogTimeForRead reports whether even a throttled leader can propose an entry without effects, which the read
-// of an expired record needs. It has one in flight, and proposes one per tick at most.
-func (s *Shard) canLogTimeForRead() bool {
-	l := s.leader
-	return l != nil && l.evaluator != nil && !s.IsTransferring() && s.getTime() != 0 && l.appliedCount == l.sealedCount &&
-		s.host.GetElapsedMilli()-l.sealTime >= consensus.TickInterval.Milliseconds() && s.host.HasReserveFor(&s.Group, nil)
-}
-
-func (s *Shard) restartWaitingReads() {
-	tasks, waitingTicks := s.waiting, s.waitingTicks
-	s.waiting, s.waitingTicks = nil, 0
-	for _, task := range tasks {
-		if task.IsWrite() {
-			s.waiting, s.waitingTicks = append(s.waiting, task), waitingTicks
-		} else {
-			s.startTask(task)
-		}
-	}
-}
-
-func (s *Shard) takeWaiting() []*Task {
-	tasks := s.waiting
-	s.waiting, s.waitingTicks = nil, 0
-	return tasks
-}
-
-func (s *Shard) restartWaiting() {
-	for _, task := range s.takeWaiting() {
-		s.startTask(task)
-	}
-}
-
-// ResumeWaiting starts the tasks and the appends that waited, if the cause has ended.
-func (s *Shard) ResumeWaiting() (resumed bool) {
-	s.ReportThrottlingEnd()
-	s.refusesWrites = s.refusesWrites && s.IsThrottled()
-	return s.resumeWaiting()
-}
-
-func (s *Shard) resumeWaiting() (resumed bool) {
-	if resumed = len(s.waiting) > 0 && !s.mustWait(); resumed {
-		s.restartWaiting()
-	}
-	return resumed
-}
-
-func (s *Shard) tickWaiting() {
-	if s.ResumeWaiting() || len(s.waiting) == 0 {
-		return
-	}
-	if s.canLogTimeForRead() {
-		if s.restartWaitingReads(); len(s.waiting) == 0 {
-			return
-		}
-	}
-	if s.waitingTicks++; s.waitingTicks <= maxWaitingTicks {
-		return
-	}
-	s.refusesWrites = s.IsThrottled()
-	for _, task := range s.takeWaiting() {
-		if s.refusesWrites {
-			s.finishTask(task, s.newThrottledRefusal())
-		} else {
-			s.finishTask(task, kv.NewTransientRefusal(request.ReasonLeaderChange, fmt.Sprintf("shard %d is changing its leader", s.GetShard())))
-		}
-	}
-}
-
-func (s *Shard) newThrottledRefusal() *onelogv1.Response {
-	return kv.NewTransientRefusal(request.ReasonThrottled, fmt.Sprintf("shard %d is throttled until its disks catch up", s.GetShard()))
 }
 
 // evaluateTask adds a write, or a read that must advance shard time, to the open entry.
@@ -309,7 +151,7 @@ func (s *Shard) runLocalRead(task *Task) {
 	now := s.getTime()
 	if now == 0 {
 		// Without a majority's clocks, expiry cannot be decided.
-		s.finishTask(task, kv.NewTransientRefusal(request.ReasonNoClusterTime, fmt.Sprintf("shard %d has not reached a majority", s.GetShard())))
+		s.refuseTask(task, request.ReasonNoClusterTime, "shard %d has not reached a majority")
 		return
 	}
 	if task.Request.Scan != nil {
@@ -350,7 +192,7 @@ func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
 		}
 		s.leader.unconfirmed.Push(task)
 	case s.mustWait() && !s.canLogTimeForRead():
-		s.waiting = append(s.waiting, task)
+		s.addWaiting(task)
 	default:
 		s.evaluateTask(task)
 	}

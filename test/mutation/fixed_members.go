@@ -26,7 +26,7 @@ var fixedMemberMutations = []mutation{
 	},
 	{
 		name:         "old_only_voter_answers",
-		replacements: []replacement{{"internal/shard/task.go", "s.MayBeOldOnlyVoter()", "false"}},
+		replacements: []replacement{{"internal/shard/start.go", "s.MayBeOldOnlyVoter()", "false"}},
 		tests:        []testName{{"internal/shard", "TestOnlyVoter_AnswersBelowItsReplicaCountOnlyAfterARecovery"}},
 	},
 }

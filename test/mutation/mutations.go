@@ -296,7 +296,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "write_with_a_small_quorum",
-		replacements: []replacement{{"internal/shard/task.go", "s.LacksWriteQuorum() && task.IsWrite()", "false"}},
+		replacements: []replacement{{"internal/shard/start.go", "s.LacksWriteQuorum() && task.IsWrite()", "false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRecover_TakesNoWriteUntilTheQuorumIsThree"}},
 	},
 	{
