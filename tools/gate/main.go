@@ -64,7 +64,7 @@ func main() {
 	flag.TextVar(flags.namePattern, "run", matchAll, "`regexp` for the names of top-level tests, mutations and scripts")
 	flag.UintVar(&flags.coreCount, "cores", uint(runtime.NumCPU()), "cores that the running jobs may reserve")
 	flag.UintVar(&flags.memoryGiB, "memory", uint(max(memory.TotalMemory()>>31, 1)), "GiB that the running jobs may reserve")
-	flag.DurationVar(&flags.timeout, "timeout", 15*time.Minute, "timeout of each job")
+	flag.DurationVar(&flags.timeout, "timeout", 10*time.Minute, "timeout of each job")
 	flag.BoolVar(&flags.updatesCosts, "update", false, "write the costs of the jobs that passed to "+costTablePath)
 	flag.BoolVar(&flags.isVerbose, "v", false, "print each job that passed")
 	flag.Parse()
