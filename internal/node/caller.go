@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -22,7 +23,9 @@ func (n *Node) CheckCaller(ctx context.Context, caller rpc.Process) error {
 		return nil
 	}
 	// The check below refuses the very peers that repeat their probes.
-	n.recordRepeatedProbe(ctx)
+	if s := n.phase.Load().store; s != nil {
+		s.health.RecordRepeatedProbe(ctx)
+	}
 	address := caller.RegisteredAddress
 	// A node with a new address is ahead of the local topology. A copy there finds no peer.
 	if checkedID, _ := n.checkedCallers.Load(address); checkedID == caller.ID ||
@@ -49,5 +52,19 @@ func (n *Node) findCallerAt(ctx context.Context, address string, caller rpc.Proc
 		return status.Errorf(codes.Unavailable, "another process answers at the caller's address %s: the caller is a copy of that node", address)
 	}
 	n.checkedCallers.Store(address, caller.ID)
+	return nil
+}
+
+// probeNode answers a peer that checks whether its client address is reachable.
+// It succeeds for a node that the local topology lacks.
+func (n *Node) probeNode(ctx context.Context, nodeID uint32) error {
+	descriptor := findDescriptor(n.LoadTopology(), nodeID)
+	if descriptor == nil {
+		return nil
+	}
+	caller := rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
+	if err := n.findCallerAt(ctx, descriptor.ClientAddress, caller); err != nil {
+		return status.Error(health.ProbeFailureCode, status.Convert(err).Message())
+	}
 	return nil
 }

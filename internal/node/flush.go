@@ -75,7 +75,7 @@ type flusher struct {
 	// running is set while a job runs. Its overdue flushes outlast it, and each holds one of overdueSlots.
 	running, hasLargeShard bool
 	overdueSlots           chan struct{}
-	// problem is what this worker has last stored in store.flushProblem, or nil.
+	// problem is what this worker has last reported to the health monitor, or nil.
 	problem *string
 }
 
@@ -227,7 +227,9 @@ func (w *worker) endFlushJob() {
 func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 	f, s := &w.flusher, w.store
 	if err != nil {
-		if f.problem = new("flush failed: " + err.Error()); s.flushProblem.Swap(f.problem) == nil {
+		f.problem = new("flush failed: " + err.Error())
+		isFirst := s.health.SetFlushProblem(f.problem)
+		if isFirst {
 			s.logger.Error("flush failed; retrying", "error", err)
 		}
 	}
@@ -254,7 +256,7 @@ func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 func (w *worker) clearFlushProblem() {
 	hasFailed := func(hosted *hostedReplica) bool { return hosted.flush.retryTime != 0 }
 	if f := &w.flusher; f.problem != nil && !slices.ContainsFunc(w.replicas, hasFailed) {
-		w.store.flushProblem.CompareAndSwap(f.problem, nil)
+		w.store.health.ClearFlushProblem(f.problem)
 		f.problem = nil
 	}
 }

@@ -34,12 +34,12 @@ func (w *worker) ContainsPosition(position logstore.Position) bool {
 	return w.store.log.ContainsPosition(position)
 }
 
-func (w *worker) IsUnfit() bool { return w.store.unfit.Load() }
+func (w *worker) IsUnfit() bool { return w.store.health.IsUnfit() }
 
-func (w *worker) IsLightlyLoaded() bool { return w.isLightlyLoaded.Load() }
+func (w *worker) IsLightlyLoaded() bool { return w.health.IsLightlyLoaded() }
 
 func (w *worker) IsThrottled(r *consensus.Group) bool {
-	return w.isLogThrottled() || w.store.logStalled.Load() || w.exceedsLimits(r, throttledPercent)
+	return w.isLogThrottled() || w.store.health.IsLogStalled() || w.exceedsLimits(r, throttledPercent)
 }
 
 // isLogThrottled reports whether the log is too near its budget for new proposals.
@@ -104,7 +104,7 @@ func (w *worker) GetSessionBudget() int {
 
 func (w *worker) Reply(task *shard.Task, response *onelogv1.Response) {
 	if task.Trace != nil && w.store.node.metrics.observeTrace(task, response) {
-		w.store.monitor.observeTrace(w.index, task)
+		w.health.ObserveQueueDelay(task.Trace.Durations[shard.StageQueue])
 	}
 	if task.Request.Scan != nil {
 		w.store.scanCount.Add(-1)

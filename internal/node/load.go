@@ -12,23 +12,6 @@ import (
 // GetSaturationEvents returns a channel that receives a value when the node has become saturated.
 func (n *Node) GetSaturationEvents() <-chan struct{} { return n.saturationEvents }
 
-// getLoad returns the counters by which the controller places leaders. It waits for no worker.
-func (s *store) getLoad() *nodev1.Load {
-	load := &nodev1.Load{
-		ElapsedNs:      uint64(time.Duration(s.transport.GetElapsedMilli()) * time.Millisecond),
-		ReaderBusyNs:   uint64(s.readerBusyTime.Load()/readerCount + s.scannerBusyTime.Load()/scannerCount),
-		SaturationRate: s.monitor.saturationRate.Load(), IsReadBound: s.monitor.isReadBound.Load(),
-	}
-	for _, w := range s.workers {
-		load.WorkerBusyNs = append(load.WorkerBusyNs, uint64(w.loop.GetBusyTime()))
-		load.RequestCount += w.servedCount.Load()
-	}
-	if s.config.GetCoreBusyTime != nil {
-		load.CoreBusyNs = uint64(s.config.GetCoreBusyTime())
-	}
-	return load
-}
-
 func (s metricSink) sendLoad(load *nodev1.Load) {
 	sendBusyTime := func(resource string, busyNs uint64) {
 		description := prometheus.NewDesc("onelog_busy_seconds_total", "Busy time of a resource. Its rate is the utilization.", nil, prometheus.Labels{"resource": resource})

@@ -257,7 +257,7 @@ func (n *Node) DescribeEmptyNode() *onelogv1.Routing {
 // IsReady reports whether every replica that the node should host has caught up, and the node has no fault.
 func (n *Node) IsReady() bool {
 	current := n.phase.Load()
-	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && current.store.health.fault.Load() == nil && n.LoadRoutingTopology() != nil
+	return current.state == nodev1.NodeStatus_STATE_ACTIVE && current.store.isReady() && !current.store.health.HasFault() && n.LoadRoutingTopology() != nil
 }
 
 // IsLagging reports whether a replica has fallen behind since it caught up. The node then serves, but completes no majority.
@@ -295,10 +295,5 @@ func (n *Node) SetDrain(drainConnections func()) { n.drainConnections = drainCon
 func (n *Node) GetService() nodev1.NodeServer { return &service{node: n} }
 
 func findDescriptor(topology *nodev1.Topology, nodeID uint32) *nodev1.NodeDescriptor {
-	for _, descriptor := range topology.GetNodes() {
-		if descriptor.Id == nodeID {
-			return descriptor
-		}
-	}
-	return nil
+	return topology.FindNode(nodeID)
 }

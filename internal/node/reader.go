@@ -92,9 +92,7 @@ func (s *store) runReader(index int) {
 			for items := job.items; len(items) > 0; {
 				items = s.fetchRecords(index, items, keyBuffer)
 			}
-			s.health.endRead(index)
-			s.readerBusyTime.Add(int64(time.Since(startTime)))
-			s.fetchCount.Add(int64(len(job.items)))
+			s.readers.EndLookups(index, len(job.items), time.Since(startTime))
 			job.worker.finishReadJob(job)
 		}
 	}
@@ -108,10 +106,10 @@ func (s *store) runScanner(index int) {
 		case job := <-s.scanJobs:
 			var needsStep bool
 			startTime := time.Now()
-			s.health.beginRead(index)
+			s.readers.BeginRead(index)
 			needsStep, job.err = job.items[0].task.RunScan(job.view)
-			s.health.endRead(index)
-			if s.scannerBusyTime.Add(int64(time.Since(startTime))); needsStep {
+			s.readers.EndScan(index, time.Since(startTime))
+			if needsStep {
 				// Other scans go first. The queue has room for every admitted scan.
 				s.scanJobs <- job
 			} else {
@@ -150,7 +148,7 @@ func (s *store) fetchRecords(readerIndex int, items []readItem, keyBuffer []byte
 		if item.task.IsAbandoned(now) {
 			continue
 		}
-		s.health.beginRead(readerIndex)
+		s.readers.BeginRead(readerIndex)
 		items[index].err = s.checkReadError(item.task.FetchRecords(reader, keyBuffer))
 		if items[index].err != nil {
 			return items[index+1:]

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/shardtime"
 )
 
@@ -67,7 +68,7 @@ func (w *worker) checkFollowerLag() {
 	if w.now < w.reclaimer.lagCheckTime {
 		return
 	}
-	w.reclaimer.lagCheckTime = w.now + maxLogStall.Milliseconds()
+	w.reclaimer.lagCheckTime = w.now + health.MaxLogStall.Milliseconds()
 	for _, hosted := range w.replicas {
 		if hosted.HasLaggingFollower(hosted.space.checkedIndex) {
 			// This outlasts the next check, and a change of the leader.

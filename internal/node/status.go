@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/node/health"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -58,7 +59,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
 	status.RecoveryId, status.LargestShardBytes = s.snapshots.recovery.recoveryID.Load(), s.snapshots.recovery.largestShardBytes.Load()
-	status.TableBytes, status.Load, status.LogPosition = tables.TableBytes, s.getLoad(), s.getLogPosition()
+	status.TableBytes, status.Load, status.LogPosition = tables.TableBytes, s.health.GetLoad(), s.getLogPosition()
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())
 	}
@@ -66,9 +67,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())
 	}
-	if reason := cmp.Or(s.monitor.slowReason.Load(), s.health.probationReason.Load()); reason != nil {
-		status.SlowReason = *reason
-	}
+	status.SlowReason = s.health.GetSlowReason()
 	space := s.space.report.Load()
 	status.FreeBytes, status.ReserveBytes, status.DiskBytes = uint64(space.freeBytes), uint64(space.reserveBytes), space.diskBytes
 	if err := s.node.checkAddress(); err != nil {
@@ -77,14 +76,14 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 		status.Problem = space.describeProblem()
 	} else if stall, err := s.log.GetStall(); err != nil {
 		status.Problem = "the log cannot grow: " + err.Error()
-	} else if stall > maxLogStall {
+	} else if stall > health.MaxLogStall {
 		status.Problem = "a log sync has not finished after " + stall.String()
 	} else if s.lacksClusterTime() {
 		status.Problem = "the clocks of the reachable nodes disagree, and no time has a majority"
 	} else if tables.MaintenanceProblem != "" {
 		status.Problem = "a table compaction failed and is being retried: " + tables.MaintenanceProblem
-	} else if problem := cmp.Or(s.flushProblem.Load(), s.health.fault.Load()); problem != nil {
-		status.Problem = *problem
+	} else {
+		status.Problem = s.health.GetProblem()
 	}
 
 	counters := status.Counters

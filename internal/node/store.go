@@ -6,24 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/transport"
-	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -55,16 +53,14 @@ type store struct {
 	scanJobs        chan readJob
 	repairWakeup    chan struct{}
 	topologyQueries topologyQueries
-	monitor         *monitor
-	health          health
+	health          *health.Monitor
+	readers         *health.Readers
 	space           spaceMonitor
 	// clientLoops excludes the loops of the workers: see selectLoop.
 	clientLoops     []*eventloop.Loop
 	stopClientLoops []func()
 	// scanCount counts the admitted scans that have no reply yet.
 	scanCount atomic.Int32
-	// readerBusyTime and scannerBusyTime are sums of a time.Duration over those goroutines. fetchCount counts the readers' tasks.
-	readerBusyTime, scannerBusyTime, fetchCount atomic.Int64
 
 	// ctx ends when the store must stop. Its cause is the fault, if any.
 	ctx  context.Context
@@ -73,14 +69,12 @@ type store struct {
 	jobs     sync.WaitGroup
 	jobMutex sync.Mutex
 
-	stopping, logStalled, unfit, leadsMetadata atomic.Bool
+	stopping, leadsMetadata atomic.Bool
 	// followerLagEnd is the elapsed time until which the node reports a lagging follower.
 	followerLagEnd atomic.Int64
 	// hasServed is set once any replica has caught up.
-	hasServed atomic.Bool
-	// flushProblem is the error of the latest flush, or nil.
-	flushProblem atomic.Pointer[string]
-	congestion   disk.Congestion
+	hasServed  atomic.Bool
+	congestion disk.Congestion
 	// storedClockLeads is the payload of clockLeadsName. After the start, only the job of keepClockLeads uses it.
 	storedClockLeads []byte
 }
@@ -114,11 +108,12 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
-	s.monitor = newMonitor(s)
+	s.readers = health.NewReaders(readerCount, scannerCount, func() (int, int) { return len(s.readJobs), len(s.scanJobs) })
 	s.space.initialize()
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))
 	}
+	s.health = newHealthMonitor(s)
 	startTime := time.Now()
 	if err := s.openFiles(); err != nil {
 		s.fail(err)
@@ -141,8 +136,8 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.transport.Start()
 	s.startJob(s.confirmAddress)
 	s.startJob(s.pollTopologies)
-	s.startJob(s.watchClientAddress)
-	s.startJob(s.monitor.run)
+	s.startJob(func() { s.health.WatchClientAddress(s.ctx) })
+	s.startJob(func() { s.health.Run(s.ctx, s.clientLoops) })
 	s.startJob(s.monitorSpace)
 	s.startJob(s.runRepairs)
 	s.startJob(s.clearTailLoss)
@@ -179,7 +174,7 @@ func (s *store) openFiles() (err error) {
 	logOptions.OnSync = func(duration time.Duration, payloadBytes int) {
 		s.config.Marker.SetOffset(s.log.GetPosition().Offset)
 		s.node.metrics.observeSync(duration, payloadBytes)
-		s.monitor.observeSync(duration)
+		s.health.ObserveSync(duration)
 		s.congestion.ObserveSync(duration)
 	}
 	logOptions.OnDurable = func() {
@@ -226,6 +221,7 @@ func (s *store) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	s.health.SetTransport(s.transport)
 	s.attachSteadyStore()
 	return s.recoverReplicas()
 }
@@ -306,7 +302,7 @@ func (s *store) postToAll(action func(*worker)) {
 // dispatchMessages gives a frame to each worker that has a message in it.
 func (s *store) dispatchMessages(peer *transport.Peer, messages []byte) {
 	if wire.IsPingOrPong(messages) {
-		s.monitor.pinger.handleFrame(peer, messages)
+		s.health.HandlePing(peer, messages)
 		return
 	}
 	workerMask := uint64(1)
@@ -320,59 +316,6 @@ func (s *store) dispatchMessages(peer *transport.Peer, messages []byte) {
 	for index, w := range s.workers {
 		if workerMask&(1<<index) != 0 {
 			w.receiveFrame(frame{nodeID: peer.GetNodeID(), messages: messages})
-		}
-	}
-}
-
-// checkHealth returns what peers should know about this node.
-func (s *store) checkHealth() (flags transport.Flags) {
-	wakeup.Signal(s.space.wake)
-	flags = s.space.report.Load().flags
-	stall, err := s.log.GetStall()
-	s.logStalled.Store(stall > maxLogStall || err != nil)
-	// Another leader is no faster if the peers' disks stall too.
-	stalled := err != nil || stall > maxLogStall && stall > outlierFactor*s.monitor.pinger.estimatePeerStall()
-	if unfit := s.updateFault() || stalled || s.stopping.Load() || s.flushProblem.Load() != nil || s.monitor.slowReason.Load() != nil; s.unfit.Swap(unfit) != unfit {
-		if stalled {
-			s.logger.Warn("the log is stalled; handing over leadership", "stall", stall, "error", err)
-		}
-		s.postToAll(func(*worker) {})
-	}
-	// A transfer to a voter without a majority would only depose the leader. The node keeps the shards that it leads.
-	if s.unfit.Load() || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.lacksMajority.Load() }) {
-		flags |= transport.FlagUnfit
-	}
-	if s.isReady() {
-		flags |= transport.FlagReady
-	}
-	if s.transport.GetElapsedMilli() < s.followerLagEnd.Load() {
-		flags |= transport.FlagHasLaggingFollower
-	}
-	return flags
-}
-
-func (s *store) isReady() bool {
-	for _, w := range s.workers {
-		if !w.ready.Load() {
-			return false
-		}
-	}
-	return !s.lacksClusterTime()
-}
-
-// handOverLeadership returns when no other replica can take a leadership and
-// the requests in progress are answered.
-func (s *store) handOverLeadership() {
-	s.stopping.Store(true)
-	ctx, cancel := context.WithTimeout(s.ctx, progressTimeout/2)
-	defer cancel()
-	// The first pause lets the peers learn that this node is unfit.
-	for pause, busy := 2*transport.TickInterval, true; busy && ctx.Err() == nil; pause = consensus.TickInterval {
-		time.Sleep(pause)
-		busy = false
-		for _, w := range s.workers {
-			workerBusy, _ := callWorker(ctx, w, func() (bool, error) { return w.isHandingOver(), nil })
-			busy = busy || workerBusy
 		}
 	}
 }

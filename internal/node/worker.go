@@ -10,6 +10,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -63,12 +64,7 @@ type worker struct {
 	// ready is set if every replica that this worker should host is serving.
 	ready         atomic.Bool
 	memtableBytes atomic.Int64
-	// servedCount counts the replies without an error.
-	servedCount     atomic.Uint64
-	isLightlyLoaded atomic.Bool
-	// hasShards is set if the topology places a shard on this worker, and knowsLeader if any replica has a leader.
-	hasShards, knowsLeader atomic.Bool
-	ledDataShardCount      atomic.Uint32
+	health        health.Worker
 	// lacksMajority is set if a voter follows a leader, but is not connected to a majority that could elect it.
 	lacksMajority atomic.Bool
 	// isLagging is set if the replica of an expected shard lags.
@@ -129,6 +125,7 @@ func newWorker(s *store, index int) *worker {
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
 		unloaded: map[uint32]*unloadedReplica{},
 	}
+	w.health.Loop, w.health.Post = w.loop, w.post
 	w.flusher.initialize(s.config)
 	w.streams = consensus.NewStreamSet(w)
 	return w
@@ -408,7 +405,7 @@ func (w *worker) deliverReplies() {
 		finished.task.Sink.Reply(finished.response)
 		finished.task.ReleaseMemory()
 	}
-	w.servedCount.Add(servedCount)
+	w.health.ServedCount.Add(servedCount)
 	w.mutex.Lock()
 	w.admittedCount -= len(w.replies)
 	w.admittedBytes -= size

@@ -33,7 +33,7 @@ var identityMutations = []mutation{
 	},
 	{
 		name:         "node_without_forwarding_is_ready",
-		replacements: []replacement{{"internal/node/reachability.go", "unansweredCount >= failedRoundLimit", "unansweredCount < 0"}},
+		replacements: []replacement{{"internal/node/health/reachability.go", "unansweredCount >= failedRoundLimit", "unansweredCount < 0"}},
 		tests:        []testName{nameSimulationTest("TestNode_ThatCannotForwardIsUnreadyAlthoughAPeerReachesIt")},
 	},
 	{

@@ -361,13 +361,13 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "slow_node_keeps_leading",
-		replacements: []replacement{{"internal/node/store.go", " || s.monitor.slowReason.Load() != nil", ""}},
+		replacements: []replacement{{"internal/node/health/monitor.go", " || m.sampler.slowReason.Load() != nil", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestSlowNode_YieldsItsLeadershipsOnceAndRegainsThem"}},
 	},
 	{
 		name:         "slow_majority",
-		replacements: []replacement{{"internal/node/slowness.go", "2*slowCount <= len(peers)", "slowCount > 0"}},
-		tests:        []testName{{"internal/node", "TestSlowness_AffectsOnlyAMinority"}},
+		replacements: []replacement{{"internal/node/health/slowness.go", "2*slowCount <= len(peers)", "slowCount > 0"}},
+		tests:        []testName{{"internal/node/health", "TestSlowness_AffectsOnlyAMinority"}},
 	},
 	{
 		name:         "format_version_before_reservation",

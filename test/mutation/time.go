@@ -238,7 +238,7 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "node_with_fault_stays_fit",
-		replacements: []replacement{{"internal/node/health.go", `return accessFault != "" || h.probationReason.Load() != nil`, "return false"}},
+		replacements: []replacement{{"internal/node/health/faults.go", `return accessFault != "" || d.probationReason.Load() != nil`, "return false"}},
 		tests:        []testName{nameSimulationTest("TestLeader_WhoseTableReadsHangYields")},
 	},
 	{

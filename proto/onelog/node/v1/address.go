@@ -16,3 +16,13 @@ func (x *Topology) SetAddresses(node, reported *NodeDescriptor) {
 	}
 	node.ClientAddress, node.PeerAddress, node.HttpAddress = reported.ClientAddress, reported.PeerAddress, reported.HttpAddress
 }
+
+// FindNode returns the descriptor of a node, or nil. x may be nil.
+func (x *Topology) FindNode(nodeID uint32) *NodeDescriptor {
+	for _, descriptor := range x.GetNodes() {
+		if descriptor.Id == nodeID {
+			return descriptor
+		}
+	}
+	return nil
+}

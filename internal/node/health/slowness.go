@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"fmt"
@@ -153,7 +153,9 @@ func (d *slownessDetector) addSample(duration time.Duration, outlier string, pee
 	}
 	slowCount := 1
 	for _, peer := range peers {
-		slowCount += int(countIf(peer.isSlow))
+		if peer.isSlow {
+			slowCount++
+		}
 	}
 	switch isConfirmed := outlier != "" && d.outlierTime >= slowDelay; {
 	case d.reason != "" && isConfirmed:

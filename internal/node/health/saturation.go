@@ -1,4 +1,4 @@
-package node
+package health
 
 import "time"
 
@@ -42,10 +42,10 @@ type workerSample struct {
 	queueDelay time.Duration
 }
 
-// loadSample describes a node during one interval of the monitor.
+// loadSample describes a node during one interval of the sampler.
 type loadSample struct {
 	duration time.Duration
-	// schedulingDelay is how late the monitor woke up.
+	// schedulingDelay is how late the sampler woke up.
 	schedulingDelay time.Duration
 	requestCount    uint64
 	coreUtilization float64

@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"encoding/binary"
@@ -29,15 +29,22 @@ type pingedPeer struct {
 
 // pinger measures the round trips to a node's peers, and exchanges latency reports with them.
 type pinger struct {
-	store     *store
+	*environment
 	startTime time.Time
 
 	mutex sync.Mutex
 	peers map[uint32]*pingedPeer
 }
 
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
+
 func encodeReport(report *latencyReport) []byte {
-	encoded := []byte{byte(countIf(report.isSlow)), byte(countIf(report.needsReports))}
+	encoded := []byte{encodeBool(report.isSlow), encodeBool(report.needsReports)}
 	for _, mean := range report.means {
 		encoded = binary.AppendUvarint(encoded, uint64(mean))
 	}
@@ -58,11 +65,11 @@ func sendAlone(peer *transport.Peer, message *wire.Message) {
 }
 
 func (p *pinger) sendPings(report *latencyReport) {
-	if format.GetVersion(p.store.node.LoadTopology()) < pingFormatVersion {
+	if format.GetVersion(p.LoadTopology()) < pingFormatVersion {
 		return
 	}
 	encoded := encodeReport(report)
-	for _, peer := range p.store.transport.ListPeers() {
+	for _, peer := range p.transport.ListPeers() {
 		sendAlone(peer, &wire.Message{Kind: wire.KindPing, Index: uint64(time.Since(p.startTime)), Context: encoded})
 	}
 }
