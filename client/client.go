@@ -12,7 +12,7 @@ package client
 import (
 	"context"
 	"fmt"
-	"net"
+	"os"
 	"sync"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -36,21 +36,27 @@ type Client struct {
 // messages and connections.
 type Stats = router.Stats
 
+// ErrClusterIDRequired means that several endpoints were given without Config.ClusterID.
+var ErrClusterIDRequired = discovery.ErrClusterIDRequired
+
 // New fetches the cluster's routing. It retries until ctx ends, or for 2 minutes if ctx has no
-// deadline. It fails at once if the endpoints belong to several clusters, or if each of them is
+// deadline. It fails at once with [ErrClusterIDRequired], or if each endpoint is
 // malformed, fails the TLS handshake or belongs to an unexpected cluster. The client never uses
 // another cluster, even one that takes over a node's address. ctx bounds only this call.
 func New(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstandingBytes < 0 {
 		return nil, fmt.Errorf("MaxOutstandingBytes %d is negative", config.MaxOutstandingBytes)
 	}
+	if config.ClusterID == 0 {
+		var err error
+		if config.ClusterID, err = discovery.ParseClusterID(os.Getenv(discovery.ClusterIDVariable)); err != nil {
+			return nil, fmt.Errorf("%s: %w", discovery.ClusterIDVariable, err)
+		}
+	}
 	ctx, cancel := clock.WithDefaultTimeout(ctx, router.MinSessionLifetime)
 	defer cancel()
 	dialer := config.getDialer()
 	finder := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}
-	if config.DialContext == nil {
-		finder.LookupHost = net.DefaultResolver.LookupHost
-	}
 	routing, err := finder.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)

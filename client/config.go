@@ -9,7 +9,7 @@ import (
 	"github.com/dorellpay/onelog/internal/rpc"
 )
 
-// Config configures a Client. Only Endpoints is required.
+// Config configures a Client. Endpoints is required, and with several also ClusterID.
 type Config struct {
 	// Endpoints are client addresses ("host:port") of one or more nodes. The
 	// client learns the other nodes from the first that answers.
@@ -17,6 +17,8 @@ type Config struct {
 	// ClusterName and ClusterID, where set, name the expected cluster, and endpoints of
 	// other clusters are skipped. "onelog status" shows both. The name is the nodes'
 	// --cluster-name. The ID is unique, and a restored cluster has a new one.
+	// ClusterID defaults to the environment variable ONELOG_CLUSTER_ID. Several endpoints
+	// require it, unless they belong to a cluster of "onelog dev".
 	ClusterName string
 	ClusterID   uint64
 	// TLS holds the client's certificate and the cluster's CA. Nil means plaintext.

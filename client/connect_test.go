@@ -55,7 +55,7 @@ func TestNew_ConnectsSoonAfterAnOutage(t *testing.T) {
 				c := servertest.StartCluster(t)
 				time.AfterFunc(outageDuration, startOutage(c))
 				// The permanent error of one endpoint does not end the retries of another.
-				duration, err := connectCluster(t.Context(), c, client.Config{Endpoints: []string{servertest.GetAddress(1), "node2"}})
+				duration, err := connectCluster(t.Context(), c, client.Config{Endpoints: []string{servertest.GetAddress(1), "node2"}, ClusterID: servertest.ClusterID})
 				require.NoError(t, err)
 				require.Less(t, duration, outageDuration+2*time.Second)
 			})
@@ -100,6 +100,40 @@ func TestNew_FailsAtOnceForAWrongConfiguration(t *testing.T) {
 			require.Regexp(t, expected, err.Error())
 			require.NotErrorIs(t, err, context.DeadlineExceeded)
 			require.Less(t, duration, 20*time.Millisecond, err)
+		})
+	}
+}
+
+func TestNew_RequiresAClusterIDWithSeveralEndpoints(t *testing.T) {
+	for name, test := range map[string]struct {
+		config                client.Config
+		clusterName, variable string
+		expected              string
+	}{
+		"no ID":              {config: client.Config{Endpoints: allEndpoints}, expected: "set ONELOG_CLUSTER_ID"},
+		"only a name":        {config: client.Config{Endpoints: allEndpoints, ClusterName: "a"}, clusterName: "a", expected: "set ONELOG_CLUSTER_ID"},
+		"one endpoint":       {config: client.Config{Endpoints: []string{allEndpoints[0], allEndpoints[0]}}},
+		"dev cluster":        {config: client.Config{Endpoints: allEndpoints}, clusterName: "dev"},
+		"variable":           {config: client.Config{Endpoints: allEndpoints}, variable: "7"},
+		"other cluster":      {config: client.Config{Endpoints: allEndpoints}, variable: "8", expected: "expected ID 8"},
+		"malformed variable": {config: client.Config{Endpoints: allEndpoints}, variable: "0x7", expected: `ONELOG_CLUSTER_ID: cluster ID "0x7"`},
+		"field and variable": {config: client.Config{Endpoints: allEndpoints, ClusterID: 7}, variable: "8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv("ONELOG_CLUSTER_ID", test.variable)
+			synctest.Test(t, func(t *testing.T) {
+				c := servertest.StartCluster(t)
+				topology := c.Topology.Load().CloneVT()
+				topology.ClusterName = test.clusterName
+				c.Topology.Store(topology)
+				duration, err := connectCluster(t.Context(), c, test.config)
+				if test.expected == "" {
+					require.NoError(t, err)
+					return
+				}
+				require.ErrorContains(t, err, test.expected)
+				require.Less(t, duration, 20*time.Millisecond)
+			})
 		})
 	}
 }

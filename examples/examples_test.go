@@ -40,7 +40,8 @@ func startBank(t *testing.T) bank {
 // runProgram splits arguments at spaces, and returns the program's combined output.
 func (b bank) runProgram(program []string, arguments string) (string, error) {
 	command := exec.CommandContext(devtest.NewContext(b.t), program[0], slices.Concat(program[1:], strings.Fields(arguments))...)
-	command.Env = append(os.Environ(), "ONELOG_ENDPOINTS="+strings.Join(b.Endpoints, ","), fmt.Sprintf("TIMEOUT_SECONDS=%f", devtest.GetTimeout(b.t).Seconds()))
+	command.Env = append(os.Environ(), fmt.Sprint("ONELOG_CLUSTER_ID=", b.GetShape().ClusterID),
+		"ONELOG_ENDPOINTS="+strings.Join(b.Endpoints, ","), fmt.Sprintf("TIMEOUT_SECONDS=%f", devtest.GetTimeout(b.t).Seconds()))
 	output, err := command.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
 }

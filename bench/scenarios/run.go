@@ -113,7 +113,10 @@ func (r *run) startCluster(serverArguments ...string) {
 
 // connectClients returns a connection that stopCluster closes.
 func (r *run) connectClients(count int) *bench.Connection {
-	config := client.Config{Endpoints: r.nodes.GetEndpoints(), TLS: r.nodes.GetDialer().TLS, MaxOutstandingBytes: router.DefaultMaxOutstandingBytes}
+	config := client.Config{
+		Endpoints: r.nodes.GetEndpoints(), ClusterID: r.nodes.GetShape().ClusterID,
+		TLS: r.nodes.GetDialer().TLS, MaxOutstandingBytes: router.DefaultMaxOutstandingBytes,
+	}
 	connection := requireValue(bench.Connect(r.ctx, bench.ConnectOptions{Client: config, Interface: "stream", ClientCount: count, Timeout: r.stepTimeout}))
 	r.connections = append(r.connections, connection)
 	return connection

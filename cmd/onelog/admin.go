@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"net"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +11,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup/bulk"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/discovery"
 )
 
 // The defaults of --timeout for commands that report on a cluster, change it, or transfer its data.
@@ -53,6 +52,20 @@ func addAdminFlags(command *cobra.Command, defaultTimeout time.Duration) *client
 // connectAdmin returns an administrative client, which the caller closes. It restricts
 // all later connections to that client's cluster.
 func connectAdmin(command *cobra.Command, flags *clientFlags) (*cluster.Client, error) {
+	isUnnamed := flags.clusterID == ""
+	admin, err := connectForStatus(command, flags)
+	if err != nil || !isUnnamed {
+		return admin, err
+	}
+	if err := discovery.RequireClusterID(flags.getEndpoints(), 0, admin.GetTopology().ClusterName); err != nil {
+		admin.Close()
+		return nil, err
+	}
+	return admin, nil
+}
+
+// connectForStatus is connectAdmin without the need for a cluster ID, which a user learns from the status.
+func connectForStatus(command *cobra.Command, flags *clientFlags) (*cluster.Client, error) {
 	dialer, err := flags.getDialer()
 	if err != nil {
 		return nil, err
@@ -61,20 +74,16 @@ func connectAdmin(command *cobra.Command, flags *clientFlags) (*cluster.Client, 
 	if err != nil {
 		return nil, err
 	}
-	admin, err := cluster.ConnectExpecting(command.Context(), dialer.Dial, config.Endpoints, config.ClusterID, net.DefaultResolver.LookupHost)
+	admin, err := cluster.ConnectExpecting(command.Context(), dialer.Dial, config.Endpoints, config.ClusterID)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
 	topology := admin.GetTopology()
-	expectedName, expectedID := cmp.Or(config.ClusterName, topology.ClusterName), cmp.Or(config.ClusterID, topology.ClusterId)
-	if topology.ClusterName != expectedName || topology.ClusterId != expectedID {
+	if config.ClusterName != "" && topology.ClusterName != config.ClusterName {
 		admin.Close()
-		expected := fmt.Sprintf("name %q", expectedName)
-		if topology.ClusterId != expectedID {
-			expected = fmt.Sprintf("ID %d", expectedID)
-		}
-		return nil, fmt.Errorf("%s belongs to cluster %q (ID %d), expected %s", strings.Join(config.Endpoints, ","), topology.ClusterName, topology.ClusterId, expected)
+		return nil, fmt.Errorf("%s belongs to cluster %q (ID %d), expected name %q",
+			strings.Join(config.Endpoints, ","), topology.ClusterName, topology.ClusterId, config.ClusterName)
 	}
-	flags.clusterID = strconv.FormatUint(expectedID, 10)
+	flags.clusterID = strconv.FormatUint(topology.ClusterId, 10)
 	return admin, nil
 }

@@ -80,15 +80,17 @@ Timeouts exclude stalls of this host.`,
 
 func observeCluster(ctx context.Context, options chaos.Options, flags *clientFlags) (*chaos.Report, error) {
 	dialer, err := flags.getDialer()
-	if err == nil {
-		connectCtx, cancel := cluster.WithRunningTimeout(ctx, chaos.ConnectTimeout)
-		_, err = flags.findCluster(connectCtx)
-		cancel()
-	}
 	if err != nil {
 		return nil, err
 	}
-	return chaos.Observe(cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: options.RecoveryTimeout}), options, dialer, flags.getEndpoints())
+	connectCtx, cancel := cluster.WithRunningTimeout(ctx, chaos.ConnectTimeout)
+	defer cancel()
+	routing, err := flags.findCluster(connectCtx)
+	if err != nil {
+		return nil, err
+	}
+	ctx = cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: options.RecoveryTimeout})
+	return chaos.Observe(ctx, options, dialer, flags.getEndpoints(), routing.ClusterId)
 }
 
 // runLocalChaos keeps the nodes' data and logs only after a violation.

@@ -12,8 +12,8 @@ import (
 // defaultEndpointTimeout bounds a connection attempt of selectListening, which is local.
 const defaultEndpointTimeout = 200 * time.Millisecond
 
-// selectListening returns the endpoints that do not refuse a connection, or else the first. A cluster needs most
-// of a caller's endpoints, but the default ones are guesses, of which a smaller local cluster has only some.
+// selectListening returns the endpoints that do not refuse a connection, or else the first. Several endpoints
+// require a cluster ID, but the default ones are guesses, of which a smaller local cluster has only some.
 func selectListening(endpoints []string) []string {
 	listening := slices.DeleteFunc(slices.Clone(endpoints), func(endpoint string) bool {
 		connection, err := (&net.Dialer{Timeout: defaultEndpointTimeout}).DialContext(context.Background(), "tcp", endpoint)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"slices"
 	"strconv"
@@ -46,7 +45,7 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	set := command.PersistentFlags()
 	set.StringSliceVar(&flags.endpoints, "endpoints", strings.Split(endpoints, ","), "client addresses of one or more nodes (also ONELOG_ENDPOINTS)")
 	set.StringVar(&flags.clusterName, "cluster-name", os.Getenv("ONELOG_CLUSTER_NAME"), "use only a cluster of this `name` (also ONELOG_CLUSTER_NAME)")
-	set.StringVar(&flags.clusterID, "cluster-id", os.Getenv("ONELOG_CLUSTER_ID"), "use only the cluster with this `ID`, which status shows (also ONELOG_CLUSTER_ID)")
+	set.StringVar(&flags.clusterID, "cluster-id", os.Getenv(discovery.ClusterIDVariable), "use only the cluster with this `ID`, which status shows; required with several endpoints (also ONELOG_CLUSTER_ID)")
 	set.BoolVar(&flags.json, "json", false, "print one JSON document on standard output")
 	settings.AddTLSFlags(set, &flags.tlsFiles)
 	return flags
@@ -73,10 +72,8 @@ func (f *clientFlags) getClientConfig() (client.Config, error) {
 	}
 	config := client.Config{Endpoints: f.getEndpoints(), ClusterName: f.clusterName}
 	var err error
-	if f.clusterID != "" {
-		if config.ClusterID, err = strconv.ParseUint(f.clusterID, 10, 64); err != nil || config.ClusterID == 0 {
-			return config, fmt.Errorf("cluster ID %.40q is not a positive decimal integer", f.clusterID)
-		}
+	if config.ClusterID, err = discovery.ParseClusterID(f.clusterID); err != nil {
+		return config, err
 	}
 	config.TLS, err = f.tlsFiles.LoadClientConfig()
 	return config, err
@@ -95,7 +92,7 @@ func (f *clientFlags) findCluster(ctx context.Context, knownNodes ...*onelogv1.R
 			config.Endpoints = append(slices.Clip(config.Endpoints), node.ClientAddress)
 		}
 	}
-	routing, err := discovery.Finder{Dial: dialer.Dial, LookupHost: net.DefaultResolver.LookupHost, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
+	routing, err := discovery.Finder{Dial: dialer.Dial, ClusterName: config.ClusterName, ClusterID: config.ClusterID}.WaitForCluster(ctx, config.Endpoints)
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -34,14 +33,6 @@ interrupting a command only stops its progress output, and repeating it resumes 
 		Short: "Add empty, running nodes and rebalance, or cancel the drain of known ones",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, addresses []string) error {
-			config, err := flags.getClientConfig()
-			if err != nil {
-				return err
-			}
-			// The new nodes belong to no cluster yet, and must not count against the majority of the endpoints.
-			if others := slices.DeleteFunc(config.Endpoints, func(endpoint string) bool { return slices.Contains(addresses, endpoint) }); len(others) > 0 {
-				flags.endpoints = others
-			}
 			return changeFleet(command, flags, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
 				return admin.AddNodes(ctx, &adminv1.AddNodesRequest{ClientAddresses: addresses})
 			}, func(ctx context.Context, admin *cluster.Client) error {
@@ -97,7 +88,7 @@ the node has joined with a new store, and the cluster then copies its replicas.`
 		Short: "List the nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			admin, err := connectAdmin(command, flags)
+			admin, err := connectForStatus(command, flags)
 			if err != nil {
 				return err
 			}

@@ -29,7 +29,7 @@ func newStatusCommand() *cobra.Command {
 	listShards := command.Flags().Bool("shards", false, "also list every shard")
 	check := command.Flags().Bool("check", false, "exit with status 1 unless the cluster is healthy")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		admin, err := connectAdmin(command, flags)
+		admin, err := connectForStatus(command, flags)
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,8 @@ const maxBackoffMs = 1000;
 const transientCodes = new Set([
   Code.Unavailable, Code.Unknown, Code.DeadlineExceeded, Code.ResourceExhausted, Code.Aborted, Code.Canceled, Code.Internal,
 ]);
+// With this header, a node of another cluster refuses the call.
+const headers = process.env.ONELOG_CLUSTER_ID ? { "onelog-cluster-id": process.env.ONELOG_CLUSTER_ID } : {};
 
 /** Returns the transaction that moves amount, a bigint, from the balance to the held funds. */
 function buildAuthorization(account, paymentId, amount) {
@@ -29,7 +31,7 @@ async function sendTransaction(clients, request, timeoutMs) {
   const deadline = performance.now() + timeoutMs;
   for (let attemptIndex = 0; ; attemptIndex++) {
     try {
-      return await clients[attemptIndex % clients.length].transact(request, { timeoutMs: attemptTimeoutMs });
+      return await clients[attemptIndex % clients.length].transact(request, { timeoutMs: attemptTimeoutMs, headers });
     } catch (error) {
       if (!transientCodes.has(error.code) || performance.now() >= deadline) {
         throw error;

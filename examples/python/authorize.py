@@ -19,6 +19,9 @@ TRANSIENT_CODES = {
     grpc.StatusCode.DEADLINE_EXCEEDED,
     grpc.StatusCode.RESOURCE_EXHAUSTED,
 }
+# With this header, a node of another cluster refuses the call.
+CLUSTER_ID = os.environ.get("ONELOG_CLUSTER_ID")
+METADATA = [("onelog-cluster-id", CLUSTER_ID)] if CLUSTER_ID else []
 
 
 def build_authorization(account: str, payment_id: str, amount: int) -> kv_pb2.TransactRequest:
@@ -47,7 +50,7 @@ def send_transaction(
     backoff_seconds = 0.05
     for stub in itertools.cycle(stubs):
         try:
-            return stub.Transact(request, timeout=ATTEMPT_TIMEOUT_SECONDS)
+            return stub.Transact(request, timeout=ATTEMPT_TIMEOUT_SECONDS, metadata=METADATA)
         except grpc.RpcError as error:
             if error.code() not in TRANSIENT_CODES or time.monotonic() >= deadline:
                 raise

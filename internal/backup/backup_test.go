@@ -86,6 +86,7 @@ func TestRestore_KeepsRecordsOfBackupUnderLoadOnOtherNodeCount(t *testing.T) {
 	load.Stop()
 
 	// The restored cluster has a working controller.
+	require.NoError(t, restored.SetClusterID(4, restored.WaitHealthy().ClusterID))
 	restored.WipeNode(4)
 	require.NoError(t, restored.Restart(4))
 	restored.WaitHealthy()

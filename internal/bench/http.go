@@ -24,7 +24,7 @@ import (
 func (c *Connection) connectHTTP(ctx context.Context, options ConnectOptions) (Execute, error) {
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	admin, err := cluster.Connect(ctx, c.dialer.Dial, options.Client.Endpoints)
+	admin, err := cluster.ConnectExpecting(ctx, c.dialer.Dial, options.Client.Endpoints, options.Client.ClusterID)
 	if err != nil {
 		return nil, err
 	}

@@ -86,7 +86,7 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 		return nil, err
 	}
 	defer func() { _ = nodes.Stop() }() // the checks are complete, and the data is temporary
-	o, err := startObserver(ctx, options, nodes.GetDialer(), nodes.GetEndpoints())
+	o, err := startObserver(ctx, options, nodes.GetDialer(), nodes.GetEndpoints(), nodes.GetShape().ClusterID)
 	if err != nil {
 		return nil, err
 	}
@@ -126,11 +126,11 @@ func Run(ctx context.Context, options Options, shape devcluster.Options, schedul
 // Observe records a history against an existing cluster for options.Duration,
 // waits until the cluster is healthy, and checks the history and the replicas.
 // It leaves its keys in the cluster. dialer needs an administrator's certificate.
-func Observe(ctx context.Context, options Options, dialer rpc.Dialer, endpoints []string) (*Report, error) {
+func Observe(ctx context.Context, options Options, dialer rpc.Dialer, endpoints []string, clusterID uint64) (*Report, error) {
 	if err := options.validateLimits(); err != nil {
 		return nil, err
 	}
-	o, err := startObserver(ctx, options, dialer, endpoints)
+	o, err := startObserver(ctx, options, dialer, endpoints, clusterID)
 	if err != nil {
 		return nil, err
 	}

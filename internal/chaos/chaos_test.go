@@ -141,7 +141,7 @@ func TestObserver_ReportsChangedCountersAndWritesVisualization(t *testing.T) {
 	t.Parallel()
 	nodes, options := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ShardCount: 1}), newOptions(t)
 	ctx := devtest.NewContext(t)
-	o, err := startObserver(ctx, options, nodes.GetDialer(), nodes.GetEndpoints())
+	o, err := startObserver(ctx, options, nodes.GetDialer(), nodes.GetEndpoints(), nodes.GetShape().ClusterID)
 	require.NoError(t, err)
 	defer o.closeConnections()
 	require.NoError(t, o.waitForRecovery(ctx))

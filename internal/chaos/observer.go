@@ -52,14 +52,14 @@ type observer struct {
 }
 
 // startObserver starts the load. The caller closes the observer.
-func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endpoints []string) (_ *observer, err error) {
+func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endpoints []string, clusterID uint64) (_ *observer, err error) {
 	o := &observer{
 		recoveryTimeout: options.RecoveryTimeout, nodes: map[uint32]*grpc.ClientConn{},
 		results: &resultSet{checks: map[string]history.CheckResult{}}, stopWorkload: func() {}, stopProbes: func() {},
 	}
 	connectContext, cancel := o.host.StartTimeout(ctx, ConnectTimeout)
 	defer cancel()
-	if o.admin, err = cluster.Connect(connectContext, dialer.Dial, endpoints); err != nil {
+	if o.admin, err = cluster.ConnectExpecting(connectContext, dialer.Dial, endpoints, clusterID); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -69,7 +69,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 	}()
 	config := history.Config{Seed: options.Seed, GroupCount: groupCount, MeanInterval: workerCount * time.Second / time.Duration(options.Rate)}
 	for range clientCount {
-		connected, err := client.New(connectContext, client.Config{Endpoints: endpoints, TLS: dialer.TLS})
+		connected, err := client.New(connectContext, client.Config{Endpoints: endpoints, ClusterID: clusterID, TLS: dialer.TLS})
 		if err != nil {
 			return nil, err
 		}

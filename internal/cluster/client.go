@@ -14,7 +14,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
-	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -35,22 +34,19 @@ type Client struct {
 	failedNodes sync.Map
 }
 
-// Connect returns a client of the cluster that most of the endpoints belong to. The
-// caller closes it.
+// Connect returns a client of the cluster that answers at the endpoints, and fails if several do. The caller closes it.
+// It does not apply discovery.RequireClusterID.
 func Connect(ctx context.Context, dial DialFunc, endpoints []string) (*Client, error) {
-	return ConnectExpecting(ctx, dial, endpoints, 0, nil)
+	return ConnectExpecting(ctx, dial, endpoints, 0)
 }
 
-// ConnectExpecting is Connect, except that one endpoint suffices for the cluster with expectedID. lookupHost may be nil.
-func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, expectedID uint64, lookupHost discovery.LookupFunc) (*Client, error) {
+// ConnectExpecting is Connect, except that it skips the endpoints of other clusters unless expectedID is 0.
+func ConnectExpecting(ctx context.Context, dial DialFunc, endpoints []string, expectedID uint64) (*Client, error) {
 	connections := NewConnections(dial)
 	var topology *nodev1.Topology
 	if err := Retry(ctx, func() (err error) {
-		var census discovery.Census
-		if topology, census, err = fetchNewestTopology(ctx, connections, endpoints); err != nil || topology.ClusterId == expectedID {
-			return err
-		}
-		return census.CheckMajority(ctx, lookupHost)
+		topology, err = fetchNewestTopology(ctx, connections, endpoints, expectedID)
+		return err
 	}); err != nil {
 		connections.Close()
 		return nil, err

@@ -34,7 +34,7 @@ func (c *Connections) fetchOwnTopology(ctx context.Context, endpoint string) (to
 	if fetchTopology() != nil || topology.Version == 0 {
 		// A node that is starting gives the same answer as an empty one.
 		if nodeStatus, _ := c.GetStatus(ctx, endpoint, true); nodeStatus != nil && isEmpty(nodeStatus) {
-			return nil, retry.MarkPermanent(&discovery.EmptyNodeError{ClusterName: nodeStatus.ClusterName})
+			return nil, retry.MarkPermanent(discovery.ErrEmptyNode)
 		}
 		return nil, cmp.Or(err, errNotJoined)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
-	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -21,14 +20,13 @@ const topologyGracePeriod = 200 * time.Millisecond
 // FetchTopology makes one attempt to get the newest topology that the endpoints hold. It waits
 // longer for an endpoint that the topology does not list, which may belong to another cluster.
 func FetchTopology(ctx context.Context, connections *Connections, endpoints []string) (*nodev1.Topology, error) {
-	topology, _, err := fetchNewestTopology(ctx, connections, endpoints)
-	return topology, err
+	return fetchNewestTopology(ctx, connections, endpoints, 0)
 }
 
-// fetchNewestTopology also counts the endpoints.
-func fetchNewestTopology(ctx context.Context, connections *Connections, endpoints []string) (_ *nodev1.Topology, census discovery.Census, _ error) {
+// fetchNewestTopology skips the endpoints of other clusters, unless expectedID is 0.
+func fetchNewestTopology(ctx context.Context, connections *Connections, endpoints []string, expectedID uint64) (*nodev1.Topology, error) {
 	if len(endpoints) == 0 {
-		return nil, census, retry.MarkPermanent(errors.New("no endpoints are configured"))
+		return nil, retry.MarkPermanent(errors.New("no endpoints are configured"))
 	}
 	topologies, failures := make([]*nodev1.Topology, len(endpoints)), make([]error, len(endpoints))
 	contexts, cancels := make([]context.Context, len(endpoints)), make([]context.CancelFunc, len(endpoints))
@@ -44,6 +42,11 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 			return err
 		}); err != nil {
 			failures[index] = fmt.Errorf("%s: %w", endpoints[index], err)
+			return nil
+		}
+		if expectedID != 0 && topology.ClusterId != expectedID {
+			failures[index] = retry.MarkPermanent(fmt.Errorf("%s belongs to cluster %q (ID %d), expected ID %d",
+				endpoints[index], topology.ClusterName, topology.ClusterId, expectedID))
 			return nil
 		}
 		topologies[index] = topology
@@ -65,31 +68,15 @@ func fetchNewestTopology(ctx context.Context, connections *Connections, endpoint
 		switch {
 		case topology == nil:
 		case newest >= 0 && topology.ClusterId != topologies[newest].ClusterId:
-			return nil, census, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
+			return nil, retry.MarkPermanent(fmt.Errorf("endpoints %s and %s belong to different clusters", endpoints[newest], endpoints[index]))
 		case newest < 0 || topology.Version > topologies[newest].Version:
 			newest = index
 		}
 	}
 	if newest < 0 {
-		return nil, census, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
+		return nil, fmt.Errorf("none of %d endpoints returned a topology: %w", len(endpoints), errors.Join(failures...))
 	}
-	topology := topologies[newest]
-	census = discovery.Census{ClusterName: topology.ClusterName, ClusterID: topology.ClusterId, LostAddresses: topology.LostAddresses}
-	for index, endpoint := range endpoints {
-		if err := failures[index]; err == nil {
-			census.AnswerCount++
-		} else {
-			census.AddSilentEndpoint(endpoint, err)
-		}
-	}
-	for _, descriptor := range topology.Nodes {
-		if !slices.Contains(topology.LostStoreIds, descriptor.StoreId) {
-			census.NodeAddresses = append(census.NodeAddresses, descriptor.ClientAddress)
-		} else {
-			census.LostAddresses = append(slices.Clip(census.LostAddresses), descriptor.ClientAddress)
-		}
-	}
-	return topology, census, nil
+	return topologies[newest], nil
 }
 
 // Survey is the state that all nodes report at about one time.

@@ -15,7 +15,7 @@ func (c *Cluster) AcceptWallClock(ctx context.Context) error {
 		if !status.AwaitsAcceptClock {
 			continue
 		}
-		admin, err := cluster.ConnectExpecting(ctx, c.dialer.Dial, c.GetEndpoints(), status.ClusterId, nil)
+		admin, err := cluster.ConnectExpecting(ctx, c.dialer.Dial, c.GetEndpoints(), status.ClusterId)
 		if err == nil {
 			defer admin.Close()
 			_, err = admin.AcceptWallClocks(ctx)

@@ -21,10 +21,7 @@ import (
 )
 
 const (
-	clusterName = "dev"
-	zoneCount   = 5
-	// serverFlagIndex is the index of the first flag in Node.Command.
-	serverFlagIndex = 2
+	zoneCount = 5
 	// DefaultStartTimeout bounds a Start whose context has no deadline.
 	DefaultStartTimeout = 3 * time.Minute
 	// catchUpTimeout bounds how long Start then waits for lagging replicas. The
@@ -140,7 +137,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	for range c.shape.NodeCount {
-		added, err := c.addMember()
+		added, err := c.addMember(c.shape.ClusterID)
 		if err != nil {
 			return err
 		}
@@ -213,18 +210,32 @@ func (c *Cluster) recordClusterID(ctx context.Context) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.shape.ClusterID = topology.ClusterId
+		for _, m := range c.members {
+			m.clusterID = settings.ClusterID(topology.ClusterId)
+		}
 		return retry.MarkPermanent(writeShape(c.options.DataDirectory, c.shape))
 	})
 }
 
-// AddNode starts one more empty node and waits until it listens. The caller
+// AddNode starts one more empty node without a cluster ID, and waits until it listens. The caller
 // adds it to the topology, with "onelog node add" or the Admin service.
 func (c *Cluster) AddNode(ctx context.Context) (Node, error) {
-	added, err := c.addMember()
+	added, err := c.addMember(0)
 	if err != nil {
 		return Node{}, err
 	}
 	return added.Node, c.waitListening(ctx)
+}
+
+// SetClusterID sets the cluster-id of a node's later starts.
+func (c *Cluster) SetClusterID(nodeID uint32, clusterID uint64) error {
+	if _, err := c.findMember(nodeID); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.members[nodeID-1].clusterID = settings.ClusterID(clusterID)
+	return c.updateFile()
 }
 
 // Stop terminates all nodes gracefully, kills those that exceed the stop
@@ -276,15 +287,9 @@ func (c *Cluster) copyNodes() []Node {
 	nodes := make([]Node, len(c.members))
 	for index, member := range c.members {
 		nodes[index] = member.Node
-		if id := c.formatClusterID(); id != "" {
-			nodes[index].Command = slices.Insert(slices.Clone(member.Command), serverFlagIndex, "--cluster-id", id)
-		}
 	}
 	return nodes
 }
-
-// formatClusterID requires c.mutex.
-func (c *Cluster) formatClusterID() string { return (*settings.ClusterID)(&c.shape.ClusterID).String() }
 
 // GetEndpoints returns the client addresses of all nodes in ID order.
 func (c *Cluster) GetEndpoints() []string { return ListEndpoints(c.GetNodes()) }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -44,7 +45,11 @@ func TestCluster_ControlsNodesAndKeepsClusterFileCurrent(t *testing.T) {
 
 	nodes, err := devcluster.ReadFile(cluster.GetFilePath())
 	require.NoError(t, err)
-	require.Equal(t, cluster.GetNodes(), nodes)
+	expectedNodes := cluster.GetNodes()
+	for index := range expectedNodes[:3] {
+		expectedNodes[index].Command = slices.Concat(expectedNodes[index].Command, []string{"--cluster-id", fmt.Sprint(cluster.GetShape().ClusterID)})
+	}
+	require.Equal(t, expectedNodes, nodes)
 	require.NotEqual(t, killedPID, nodes[0].PID)
 
 	require.NoError(t, cluster.CheckProcesses())

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // Node describes one server process. It is an element of the cluster file.
@@ -21,7 +22,7 @@ type Node struct {
 	DataDirectory string `json:"data_dir"`
 	// LogFile is outside DataDirectory, so it survives the loss of the data.
 	LogFile string `json:"log_file"`
-	// Command restarts the node.
+	// Command restarts the node. The cluster file adds --cluster-id to it.
 	Command []string `json:"command"`
 }
 
@@ -68,7 +69,13 @@ func (c *Cluster) updateFile() error {
 	if !c.published {
 		return nil
 	}
-	return writeJSON(c.GetFilePath(), clusterFile{ClusterID: c.shape.ClusterID, Nodes: c.copyNodes()})
+	nodes := c.copyNodes()
+	for index, m := range c.members {
+		if m.clusterID != 0 {
+			nodes[index].Command = slices.Concat(m.Command, []string{"--cluster-id", m.clusterID.String()})
+		}
+	}
+	return writeJSON(c.GetFilePath(), clusterFile{ClusterID: c.shape.ClusterID, Nodes: nodes})
 }
 
 func readJSON[T Shape | clusterFile](path string, value *T) error {

@@ -9,13 +9,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/discovery"
+	"github.com/dorellpay/onelog/internal/settings"
 )
 
-// member is a node across its restarts. Cluster.mutex guards PID and process.
+// member is a node across its restarts. Cluster.mutex guards PID, process and clusterID.
 type member struct {
 	Node
 	connection *grpc.ClientConn
 	process    *process
+	clusterID  settings.ClusterID
 }
 
 func (c *Cluster) describeNode(id uint32) Node {
@@ -33,7 +35,7 @@ func (c *Cluster) describeNode(id uint32) Node {
 	node.Command = slices.Concat([]string{
 		c.options.Binary, "server",
 		"--data-dir", node.DataDirectory,
-		"--cluster-name", clusterName,
+		"--cluster-name", discovery.DevClusterName,
 		"--zone", node.Zone,
 		"--client-address", node.ClientAddress,
 		"--http-address", node.HTTPAddress,
@@ -51,10 +53,10 @@ func (c *Cluster) describeNode(id uint32) Node {
 }
 
 // addMember starts the node with the next ID and returns a copy of it.
-func (c *Cluster) addMember() (member, error) {
+func (c *Cluster) addMember(clusterID uint64) (member, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	added := &member{Node: c.describeNode(uint32(len(c.members) + 1))}
+	added := &member{Node: c.describeNode(uint32(len(c.members) + 1)), clusterID: settings.ClusterID(clusterID)}
 	var err error
 	if added.connection, err = c.dialer.Dial(added.ClientAddress); err != nil {
 		return member{}, err
@@ -76,7 +78,7 @@ func (c *Cluster) addMember() (member, error) {
 // startMember requires c.mutex.
 func (c *Cluster) startMember(m *member) error {
 	// The variable replaces that of the caller's shell, and the previous release, which lacks the flag, ignores it.
-	started, err := startProcess(m.Command, m.LogFile, discovery.ClusterIDVariable+"="+c.formatClusterID())
+	started, err := startProcess(m.Command, m.LogFile, discovery.ClusterIDVariable+"="+m.clusterID.String())
 	if err != nil {
 		return fmt.Errorf("start node %d: %w", m.ID, err)
 	}

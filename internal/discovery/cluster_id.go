@@ -1,12 +1,34 @@
 package discovery
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+
+	"github.com/dorellpay/onelog/internal/retry"
 )
 
 // ClusterIDVariable is the environment variable with the cluster ID of clients, commands and servers.
 const ClusterIDVariable = "ONELOG_CLUSTER_ID"
+
+// DevClusterName is the name of the clusters of "onelog dev", whose callers need no cluster ID.
+const DevClusterName = "dev"
+
+// ErrClusterIDRequired reports several endpoints without a cluster ID.
+var ErrClusterIDRequired = errors.New("several endpoints require a cluster ID")
+
+// RequireClusterID returns a permanent error if a caller with expectedID, which may be 0, must not use the cluster that has
+// answered. A silent endpoint may belong to another cluster, so each outage could select another one, and a repeated write
+// would be applied in each. A name does not prevent that, because it is not unique.
+func RequireClusterID(endpoints []string, expectedID uint64, answeringName string) error {
+	hasSeveral := slices.ContainsFunc(endpoints, func(endpoint string) bool { return endpoint != endpoints[0] })
+	if expectedID != 0 || !hasSeveral || answeringName == DevClusterName {
+		return nil
+	}
+	return retry.MarkPermanent(fmt.Errorf(`%w: set %s, --cluster-id or Config.ClusterID to the ID that "onelog status" shows for your cluster`,
+		ErrClusterIDRequired, ClusterIDVariable))
+}
 
 // ParseClusterID returns 0 for the empty text.
 func ParseClusterID(text string) (uint64, error) {

@@ -2,7 +2,6 @@
 package discovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -33,14 +31,12 @@ const (
 // ErrDifferentClusters reports endpoints of more than one cluster.
 var ErrDifferentClusters = errors.New("the endpoints belong to different clusters")
 
-// excludedClusterError reports a node that Finder.ClusterName or Finder.ClusterID excludes.
-type excludedClusterError struct{ error }
+// ErrEmptyNode is the answer of a node without a store.
+var ErrEmptyNode = errors.New("the node has not joined a cluster")
 
 // Finder fetches the routing of a cluster.
 type Finder struct {
 	Dial func(address string) (*grpc.ClientConn, error)
-	// LookupHost is nil unless Dial uses the system's host names: see Census.CheckMajority.
-	LookupHost LookupFunc
 	// ClusterName and ClusterID, where set, exclude the nodes of other clusters.
 	ClusterName string
 	ClusterID   uint64
@@ -55,10 +51,8 @@ func (f Finder) WaitForCluster(ctx context.Context, endpoints []string) (routing
 	return routing, err
 }
 
-// FindCluster makes one attempt. It returns the routing of the endpoints' cluster, and fails if they belong
-// to several. Otherwise each start of a caller could choose another cluster, and a
-// repeated write would be applied in each. It returns the highest version, because nodes that a
-// recovery has declared lost are ready with a lower one until they learn of it.
+// FindCluster makes one attempt. It applies RequireClusterID, and without an ID also fails if several clusters answer.
+// It returns the highest version, because a node that is cut off can be ready with a lower one.
 func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.Routing, error) {
 	if len(endpoints) == 1 {
 		return f.FetchRouting(ctx, endpoints, 0)
@@ -71,12 +65,11 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 	for {
 		startTime := time.Now()
 		// An answer is nil after a failure: an endpoint that is down must not make the cluster unavailable.
-		answers, failures := make([]chan *onelogv1.Routing, len(endpoints)), make([]atomic.Pointer[error], len(endpoints))
+		answers := make([]chan *onelogv1.Routing, len(endpoints))
 		for index, endpoint := range endpoints {
 			answers[index] = make(chan *onelogv1.Routing, 1)
 			group.Go(func() {
-				answer, err := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
-				failures[index].Store(&err)
+				answer, _ := f.fetchNodeRouting(ctx, endpoint, math.MaxUint64)
 				answers[index] <- answer
 			})
 		}
@@ -85,9 +78,11 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 			if routing, err = f.FetchRouting(ctx, endpoints, 0); err != nil {
 				return nil, err
 			}
+			if err := RequireClusterID(endpoints, f.ClusterID, routing.ClusterName); err != nil {
+				return nil, err
+			}
 		}
 		isComplete := true
-		var census Census
 		for index, endpoint := range endpoints {
 			answer := waitForAnswer(answers[index], f.getAnswerDeadline(ctx, startTime, routing, endpoint))
 			if answer != nil && answer.ClusterId != routing.ClusterId {
@@ -101,36 +96,16 @@ func (f Finder) FindCluster(ctx context.Context, endpoints []string) (*onelogv1.
 					routing = newer
 				}
 			}
-			if isComplete = isComplete && answer != nil; answer != nil {
-				census.AnswerCount++
-			} else {
-				census.AddSilentEndpoint(endpoint, *cmp.Or(failures[index].Load(), new(error)))
-			}
+			isComplete = isComplete && answer != nil
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		// After a longer round this process may have been paused, and a missing answer says nothing about its endpoint.
 		if isComplete || time.Since(startTime) <= unlistedTimeout+hedgeDelay {
-			if err := f.checkMajority(ctx, census, routing); err != nil {
-				return nil, err
-			}
 			return routing, nil
 		}
 	}
-}
-
-// checkMajority adds routing to a census of the endpoints, unless the caller has named the cluster by its ID.
-func (f Finder) checkMajority(ctx context.Context, census Census, routing *onelogv1.Routing) error {
-	if f.ClusterID != 0 {
-		return nil
-	}
-	census.ClusterName, census.ClusterID = routing.ClusterName, routing.ClusterId
-	census.LostAddresses = routing.LostAddresses
-	for _, node := range routing.Nodes {
-		census.NodeAddresses = append(census.NodeAddresses, node.ClientAddress)
-	}
-	return census.CheckMajority(ctx, f.LookupHost)
 }
 
 // getAnswerDeadline is early for the address of one of routing's nodes, because its
@@ -147,8 +122,7 @@ func (f Finder) getAnswerDeadline(ctx context.Context, startTime time.Time, rout
 }
 
 func listsAddress(routing *onelogv1.Routing, address string) bool {
-	return slices.Contains(routing.LostAddresses, address) ||
-		slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == address })
+	return slices.ContainsFunc(routing.Nodes, func(node *onelogv1.Routing_Node) bool { return node.ClientAddress == address })
 }
 
 // waitForAnswer returns an answer that has arrived, even after the deadline, or else nil.
@@ -234,17 +208,17 @@ func (f Finder) fetchNodeRouting(ctx context.Context, address string, knownVersi
 		return onelogv1.NewKVClient(connection).GetRouting(ctx, &onelogv1.GetRoutingRequest{KnownVersion: knownVersion}, option)
 	})
 	for _, detail := range status.Convert(err).Details() {
-		if empty, isEmpty := detail.(*onelogv1.Routing); isEmpty {
-			return nil, fmt.Errorf(`%s: %w; see "onelog init" and "onelog node add"`, address, &EmptyNodeError{ClusterName: empty.ClusterName})
+		if _, isEmpty := detail.(*onelogv1.Routing); isEmpty {
+			return nil, fmt.Errorf(`%s: %w; see "onelog init" and "onelog node add"`, address, ErrEmptyNode)
 		}
 	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", address, rpc.ConvertError(err))
 	case f.ClusterID != 0 && routing.ClusterId != f.ClusterID:
-		return nil, retry.MarkPermanent(excludedClusterError{fmt.Errorf("%s belongs to %s, expected ID %d", address, formatCluster(routing), f.ClusterID)})
+		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected ID %d", address, formatCluster(routing), f.ClusterID))
 	case f.ClusterName != "" && routing.ClusterName != f.ClusterName:
-		return nil, retry.MarkPermanent(excludedClusterError{fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName)})
+		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName))
 	case knownVersion == 0 && len(routing.Shards) == 0:
 		return nil, fmt.Errorf("%s: routing has no shards", address)
 	}

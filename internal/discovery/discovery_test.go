@@ -15,13 +15,14 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
 
-// startTwoClusters returns a finder that reaches a second cluster of the same name
-// at the address "other".
+// startTwoClusters returns a finder that reaches a second dev cluster at the address "other".
 func startTwoClusters(t *testing.T) (finder discovery.Finder, first, second *servertest.Cluster) {
 	first, second = servertest.StartCluster(t), servertest.StartCluster(t)
-	topology := second.Topology.Load().CloneVT()
-	topology.ClusterId++
-	second.Topology.Store(topology)
+	for index, started := range []*servertest.Cluster{first, second} {
+		topology := started.Topology.Load().CloneVT()
+		topology.ClusterId, topology.ClusterName = topology.ClusterId+uint64(index), discovery.DevClusterName
+		started.Topology.Store(topology)
+	}
 	return discovery.Finder{Dial: func(address string) (*grpc.ClientConn, error) {
 		if address == "other" {
 			return rpc.Dialer{Network: second.Network}.Dial(servertest.GetAddress(1))
@@ -65,5 +66,27 @@ func TestFindCluster_SucceedsBeforeItsDeadlineWhileEndpointsAreSilent(t *testing
 		routing, err := finder.FindCluster(ctx, []string{servertest.GetAddress(1), servertest.GetAddress(2), "other"})
 		require.NoError(t, err)
 		require.Equal(t, first.Topology.Load().ClusterId, routing.ClusterId)
+	})
+}
+
+// The stray cluster lists the addresses of the silent nodes, so it seems to have all of the endpoints.
+func TestFindCluster_SelectsNoStrayEndpointWhileTheClusterIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, first, second := startTwoClusters(t)
+		topology := second.Topology.Load().CloneVT()
+		topology.ClusterName = "onelog"
+		second.Topology.Store(topology)
+		first.Nodes[2].Process.SetPaused(true)
+		first.Nodes[3].Process.SetPaused(true)
+		endpoints := []string{"other", servertest.GetAddress(2), servertest.GetAddress(3)}
+		_, err := finder.FindCluster(t.Context(), endpoints)
+		require.ErrorIs(t, err, discovery.ErrClusterIDRequired)
+		require.True(t, retry.IsPermanent(err))
+
+		finder.ClusterID = servertest.ClusterID
+		time.AfterFunc(time.Minute, func() { first.Nodes[3].Process.SetPaused(false) })
+		routing, err := finder.WaitForCluster(t.Context(), endpoints)
+		require.NoError(t, err)
+		require.Equal(t, finder.ClusterID, routing.ClusterId)
 	})
 }

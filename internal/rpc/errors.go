@@ -21,11 +21,6 @@ var malformedAddressTexts = []string{
 	"missing port in address", "too many colons in address", "invalid port", "unknown port", " ']' in address", " '[' in address",
 }
 
-// IsMalformedAddressError reports whether a call failed because no node can have its address.
-func IsMalformedAddressError(err error) bool {
-	return retry.IsPermanent(err) && slices.ContainsFunc(malformedAddressTexts, func(text string) bool { return strings.Contains(err.Error(), text) })
-}
-
 // IsConfigurationError reports whether a gRPC call failed because of its address, a certificate or a permission.
 func IsConfigurationError(err error) bool {
 	switch failure := status.Convert(err); failure.Code() {

@@ -18,8 +18,9 @@ import (
 func (s *serverProcess) createCluster(t *testing.T, name string) string {
 	var c commandLine
 	s.startProcess(t, c, s.getArguments("--cluster-name", name))
-	c.requireStatus(t, 0, "init", "--shards", "1", "--replicas", "1", s.clientAddress)
-	return getField(t, c.requireStatus(t, 0, "status", "--json", "--endpoints", s.clientAddress).stdout, "cluster_id")
+	clusterID := getField(t, c.requireStatus(t, 0, "init", "--json", "--shards", "1", "--replicas", "1", s.clientAddress).stdout, "cluster_id")
+	require.Equal(t, clusterID, getField(t, c.requireStatus(t, 0, "status", "--json", "--endpoints", s.clientAddress).stdout, "cluster_id"))
+	return clusterID
 }
 
 func TestClient_UsesOnlyOneCluster(t *testing.T) {
@@ -31,14 +32,22 @@ func TestClient_UsesOnlyOneCluster(t *testing.T) {
 	c := commandLine{environment: []string{"ONELOG_ENDPOINTS=" + first.clientAddress + "," + second.clientAddress}}
 	increment := []string{"incr", "balance", "100", "--idempotency-key", "pay"}
 
+	require.Contains(t, c.requireStatus(t, 1, "status").stderr, "different clusters")
+	// A silent endpoint may belong to any cluster.
+	endpoints := first.clientAddress + "," + devtest.ReserveAddresses(t)[0]
+	unnamed := commandLine{environment: []string{"ONELOG_ENDPOINTS=" + endpoints}}
 	for _, arguments := range [][]string{
-		increment, {"import", writeFile(t, `{"key": "balance", "value": "1"}`)}, {"status"}, {"export", "-"}, {"bench", "--keys", "1"}, {"chaos", "--endpoints", first.clientAddress + "," + second.clientAddress},
+		increment, {"get", "balance", "--cluster-name", "first"}, {"import", writeFile(t, `{"key": "balance", "value": "1"}`)},
+		{"export", "-"}, {"backup", t.TempDir()}, {"bench", "--keys", "1"}, {"chaos", "--endpoints", endpoints},
+		{"verify"}, {"node", "drain", "1"}, {"node", "add", second.clientAddress}, {"set-replicas", "3"}, {"recover", "--accept-data-loss"},
 	} {
-		require.Contains(t, c.requireStatus(t, 1, arguments...).stderr, "different clusters")
+		require.Contains(t, unnamed.requireStatus(t, 1, arguments...).stderr, "set ONELOG_CLUSTER_ID", arguments)
 	}
+	require.Contains(t, unnamed.requireStatus(t, 0, "status").stdout, firstID)
+	unnamed.requireStatus(t, 0, "node", "list")
 	for range 4 {
-		require.Equal(t, "100\n", c.requireStatus(t, 0, append(increment, "--cluster-name", "first")...).stdout)
 		require.Equal(t, "100\n", c.requireStatus(t, 0, append(increment, "--cluster-id", firstID)...).stdout)
+		require.Contains(t, c.requireStatus(t, 0, "export", "-", "--cluster-id", firstID).stdout, `"balance"`)
 	}
 	for _, arguments := range [][]string{increment, {"status"}} {
 		for _, variable := range []string{"ONELOG_CLUSTER_NAME=first", "ONELOG_CLUSTER_ID=" + firstID} {

@@ -42,19 +42,12 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},
 	},
 	{
-		name:         "refusing_endpoints_not_counted",
-		replacements: []replacement{{"internal/discovery/majority.go", "rpc.IsMalformedAddressError(err) {", "rpc.IsMalformedAddressError(err) || retry.IsPermanent(err) {"}},
-		tests:        []testName{{"internal/discovery", "TestFindCluster_CountsEndpointsWithARefusedCertificateAgainstAStrayOne"}},
-	},
-	{
-		name:         "minority_of_endpoints_selects_cluster",
-		replacements: []replacement{{"internal/discovery/majority.go", "knownCount > len(unknown)", "knownCount >= len(unknown)"}},
-		tests:        []testName{{"internal/discovery", "TestFindCluster_SelectsNoClusterByHalfOfTheEndpoints"}},
-	},
-	{
-		name:         "empty_nodes_yield_to_stray_endpoint",
-		replacements: []replacement{{"internal/discovery/majority.go", "knownCount == len(unknown) && knownCount > 1 && ", ""}},
-		tests:        []testName{{"internal/discovery", "TestCheckMajority_LetsEmptyNodesYieldOnlyATie"}},
+		name:         "stray_endpoint_selects_cluster",
+		replacements: []replacement{{"internal/discovery/cluster_id.go", "if expectedID != 0 ||", "if true ||"}},
+		tests: []testName{
+			{"internal/discovery", "TestFindCluster_SelectsNoStrayEndpointWhileTheClusterIsSilent"},
+			{"client", "TestNew_RequiresAClusterIDWithSeveralEndpoints"},
+		},
 	},
 	{
 		name:         "returned_store_is_witness",

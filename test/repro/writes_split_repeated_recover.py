@@ -40,7 +40,7 @@ with Fleet() as fleet, ThreadPoolExecutor(40) as pool:
                 acknowledged_paths.append(path)
 
     command = subprocess.Popen([BINARY, "recover", "--accept-data-loss", "--backup", backup_directory, "--endpoints", fleet.get_endpoints()],
-                               stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+                               stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, env=fleet.environment)
     first_line = command.stderr.readline()
     require_setup(first_line.startswith("recovered"), "second recover: " + first_line)
     if "--control" not in sys.argv:

@@ -177,7 +177,7 @@ func StartCluster(t *testing.T) *Cluster { return StartClusterWithBudget(t, 0) }
 func StartClusterWithBudget(t *testing.T, memoryBudget int64) *Cluster {
 	c := &Cluster{Fabric: simnet.New(1), t: t, memoryBudget: memoryBudget, handler: NewLeaderHandler(1)}
 	c.Network = c.Fabric.Start(ClientHost)
-	topology := &nodev1.Topology{ClusterId: 7, FormatVersion: format.CurrentVersion, Version: 1, Shards: slices.Repeat([]*nodev1.Placement{{NodeIds: []uint32{1, 2, 3}}}, ShardCount+1)}
+	topology := &nodev1.Topology{ClusterId: ClusterID, FormatVersion: format.CurrentVersion, Version: 1, Shards: slices.Repeat([]*nodev1.Placement{{NodeIds: []uint32{1, 2, 3}}}, ShardCount+1)}
 	for id := uint32(1); id <= NodeCount; id++ {
 		topology.Nodes = append(topology.Nodes, &nodev1.NodeDescriptor{Id: id, ClientAddress: GetAddress(id)})
 		c.StartNode(id)
@@ -229,9 +229,13 @@ func (c *Cluster) TakeWrites() []Attempt {
 	return writes
 }
 
+// ClusterID is the ID with which a cluster starts.
+const ClusterID = 7
+
 // NewClient returns a client of all nodes.
 func (c *Cluster) NewClient(config client.Config) *client.Client {
 	config.Endpoints, config.DialContext = []string{GetAddress(1), GetAddress(2), GetAddress(3)}, c.Network.Dial
+	config.ClusterID = c.Topology.Load().GetClusterId()
 	created, err := client.New(c.t.Context(), config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = created.Close() })

@@ -64,7 +64,7 @@ func TestCallLeader_AsksTheEndpointsWhenAllKnownNodesHaveLeft(t *testing.T) {
 		previous, next := s.nodes[:3], s.nodes[3:]
 		_, err := cluster.Initialize(s.ctx, cluster.InitOptions{Addresses: s.getEndpoints()[:3], ShardCount: options.shardCount, ReplicaCount: 3, Dial: s.adminDialer.Dial})
 		require.NoError(s.t, err)
-		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous[0].requireStatus().ClusterId, nil)
+		exporter, err := cluster.ConnectExpecting(s.ctx, s.adminDialer.Dial, s.getEndpoints(), previous[0].requireStatus().ClusterId)
 		require.NoError(s.t, err)
 		defer exporter.Close()
 		operator := cluster.NewClient(cluster.NewConnections(s.adminDialer.Dial), exporter.GetTopology())

@@ -112,7 +112,7 @@ func TestClient_AppliesEveryWriteThroughAnOutageOfAllNodes(t *testing.T) {
 func TestNewClient_ConnectsAndWritesThroughAnOutageOfAllNodes(t *testing.T) {
 	for outage, duration := range map[string]time.Duration{"restart": 2 * time.Second, "pause": 14 * time.Second} {
 		requireIncrementsDuringOutage(t, outage, duration, 500*time.Millisecond, func(s *simulation) incrementer {
-			config := client.Config{Endpoints: s.getEndpoints(), DialContext: s.fabric.Start("command").Dial}
+			config := client.Config{Endpoints: s.getEndpoints(), ClusterID: s.clusterID.Load(), DialContext: s.fabric.Start("command").Dial}
 			return func(ctx context.Context, key []byte, _ int) error {
 				store, err := client.New(ctx, config)
 				if err != nil {

@@ -55,10 +55,7 @@ func TestRecover_RoutesNoClientToLostNodes(t *testing.T) {
 		lost, _ := s.recoverFromPartition()
 		dialer := rpc.Dialer{Network: s.fabric.Start("observer")}
 		for attempt := range 20 {
-			finder := discovery.Finder{Dial: dialer.Dial}
-			if attempt%2 == 1 {
-				finder.ClusterID = s.requireAdminClient(s.adminDialer.Dial).GetTopology().ClusterId
-			}
+			finder := discovery.Finder{Dial: dialer.Dial, ClusterID: s.clusterID.Load()}
 			routing, err := finder.FindCluster(s.ctx, s.getEndpoints())
 			require.NoError(s.t, err)
 			for _, machine := range lost {

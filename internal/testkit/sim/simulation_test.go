@@ -288,6 +288,16 @@ func (s *simulation) initializeCluster() error {
 	return err
 }
 
+// getClusterID prefers what the nodes run, because a test may have created the cluster by itself.
+func (s *simulation) getClusterID() uint64 {
+	for _, machine := range s.nodes {
+		if status, _ := machine.getStatus(); status.GetClusterId() != 0 {
+			return status.ClusterId
+		}
+	}
+	return s.clusterID.Load()
+}
+
 // startWorkload starts the clients and the monitor. The workload runs until
 // stopWorkload; a later call resumes it.
 func (s *simulation) startWorkload() {
@@ -305,7 +315,7 @@ func (s *simulation) createWorkload() {
 	config.Seed = s.options.seed
 	for index := range clientCount {
 		host := fmt.Sprintf("client%d", index+1)
-		created, err := client.New(s.ctx, client.Config{Endpoints: s.getEndpoints(), DialContext: s.fabric.Start(host).Dial})
+		created, err := client.New(s.ctx, client.Config{Endpoints: s.getEndpoints(), ClusterID: s.getClusterID(), DialContext: s.fabric.Start(host).Dial})
 		require.NoError(s.t, err)
 		s.clientHosts, s.clients, config.Clients = append(s.clientHosts, host), append(s.clients, created), append(config.Clients, created)
 	}
