@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -23,9 +25,14 @@ func (s *simulation) setSteadyClocks(offset time.Duration, machines ...*simNode)
 func TestTTL_IsNotShortenedByTheStepOfLateVoters(t *testing.T) {
 	for name, test := range map[string]struct {
 		lag time.Duration
-		// stopsNode makes the late clocks the median when the TTL starts.
-		stopsNode bool
-	}{"at cluster time": {5 * time.Second, false}, "at the latest clock": {9960 * time.Millisecond, true}} {
+		// One stopped node makes the late clocks the median when the TTL starts, and three leave no other reading.
+		stoppedCount int
+		downtime     time.Duration
+	}{
+		"at cluster time":       {5 * time.Second, 0, 0},
+		"at the latest clock":   {9960 * time.Millisecond, 1, 5 * time.Second},
+		"without a later clock": {9960 * time.Millisecond, 3, transport.RequirementDuration + 5*time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			options := newOptions().keepMarkers()
 			options.replicaCount, options.shardCount = 3, 8
@@ -39,10 +46,8 @@ func TestTTL_IsNotShortenedByTheStepOfLateVoters(t *testing.T) {
 				late := voters[:2]
 				s.setSteadyClocks(-test.lag, late...)
 				time.Sleep(2 * time.Second)
-				if test.stopsNode {
-					s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(voters...)[0])
-					time.Sleep(5 * time.Second)
-				}
+				s.crashNodes(simdisk.ProcessCrash, append(s.getOtherNodes(voters...), voters[2])[:test.stoppedCount]...)
+				time.Sleep(test.downtime)
 				s.requireFullTTL(func() {
 					s.startNodes()
 					time.Sleep(5 * time.Second)
@@ -51,4 +56,37 @@ func TestTTL_IsNotShortenedByTheStepOfLateVoters(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTTL_StartsAtAClockThatOnlyAnotherVoterMeasures(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount = 12, 3, 8
+	t.Parallel()
+	runBubble(t, options, func(s *simulation) {
+		s.startNodes()
+		initOptions := s.newInitOptions(s.adminDialer.Dial)
+		initOptions.Scatter = 2
+		_, err := cluster.Initialize(s.ctx, initOptions)
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		s.createWorkload()
+		leader, placements := s.waitUntilBalanced().leaders[testedShard], s.nodes[0].getProcess().node.Load().LoadTopology().Shards
+		sharesShard := func(a, b uint32) bool {
+			return slices.ContainsFunc(placements, func(placement *nodev1.Placement) bool {
+				return slices.Contains(placement.NodeIds, a) && slices.Contains(placement.NodeIds, b)
+			})
+		}
+		index := slices.IndexFunc(s.nodes, func(machine *simNode) bool {
+			return !sharesShard(machine.id, leader.id) &&
+				slices.ContainsFunc(placements[testedShard].NodeIds, func(voterID uint32) bool { return sharesShard(machine.id, voterID) })
+		})
+		require.GreaterOrEqual(s.t, index, 0, "leader %d, placements %v", leader.id, placements)
+		// The leader drops the connections of its start, and then their readings.
+		time.Sleep(3 * transport.RequirementDuration)
+		s.requireExactTTL()
+		s.setSteadyClocks(8*time.Second, s.nodes[index])
+		// A node asks one other node per second.
+		time.Sleep(time.Duration(options.nodeCount) * time.Second)
+		s.requireTTLWithMargin(8 * time.Second)
+	})
 }
