@@ -95,7 +95,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A shard's time is {{ $value | humanizeDuration }} ahead of the clocks"
-          description: "Its time cannot be set back, so TTLs last too long and session writes may fail. 'onelog status' names the shards. Finish the upgrade of all nodes."
+          description: "Its time cannot be set back, so TTLs last too long and session writes may fail. 'onelog status' names the shards."
       - alert: OneLogAwaitsAcceptClock
         expr: max by (job) (onelog_awaits_accept_clock) > 0
         for: 1m

@@ -228,8 +228,6 @@ func (c *Client) CallAdmin(ctx context.Context, call func(context.Context, admin
 		plan, err = call(ctx, adminv1.NewAdminClient(addressConnection{c.Connections, address}))
 		if code := status.Code(err); code == codes.FailedPrecondition || code == codes.InvalidArgument {
 			return retry.MarkPermanent(errors.New(status.Convert(err).Message()))
-		} else if isPlanFormatRefusal(err) {
-			return retry.MarkPermanent(fmt.Errorf("node at %s: %w", address, errControllerStopped))
 		}
 		return err
 	})

@@ -9,8 +9,6 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -151,12 +149,7 @@ func joinNodes(ctx context.Context, connections *Connections, statuses []*nodev1
 		return nil
 	}
 	// No node joins until every node would keep its store ID through a restart.
-	if err := RunAll(len(statuses), func(index int) error {
-		if err := callNode(index, nodev1.NodeClient.PrepareJoin); status.Code(err) != codes.Unimplemented {
-			return err
-		}
-		return nil // Release 1.0.0 lacks the call.
-	}); err != nil {
+	if err := RunAll(len(statuses), func(index int) error { return callNode(index, nodev1.NodeClient.PrepareJoin) }); err != nil {
 		return err
 	}
 	// The first node joins alone, so that two concurrent calls do not create two clusters.
@@ -185,6 +178,9 @@ func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore 
 		}
 		descriptor := nodeStatus.Node.CloneVT()
 		descriptor.Id = uint32(index) + 1
+		if err := format.CheckRelease(nodeStatus, topology.FormatVersion); err != nil {
+			return nil, fmt.Errorf("node at %s: %w", descriptor.ClientAddress, err)
+		}
 		topology.FormatVersion = min(topology.FormatVersion, format.GetSupportedVersion(nodeStatus))
 		if topology.FormatVersion < options.MinFormatVersion {
 			return nil, fmt.Errorf("the release of the node at %s supports format version %d, but the data has format version %d; upgrade the node",
@@ -193,7 +189,7 @@ func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore 
 		topology.Nodes = append(topology.Nodes, descriptor)
 	}
 	placementOptions := options.getPlacementOptions()
-	placementOptions.Concentrate = planner.UsesConcentration(topology)
+	placementOptions.Concentrate = true
 	var err error
 	topology.Shards, err = placement.Create(topology.Nodes, placementOptions)
 	return topology, err

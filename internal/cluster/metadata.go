@@ -14,7 +14,11 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const planKey = "plan"
+const (
+	planKey = "plan"
+	// planFormatVersion has the encoding of version 1. Release 9b471f3 writes both.
+	planFormatVersion = 2
+)
 
 // errConflict means that another writer changed a metadata record first.
 var errConflict = errors.New("metadata record changed concurrently")
@@ -78,14 +82,14 @@ func (m metadata) loadPlan(ctx context.Context, cached storedPlan) (storedPlan, 
 	if err := decodePlan(record.Value, plan); err != nil {
 		return storedPlan{}, fmt.Errorf("decode plan: %w", err)
 	}
-	if plan.FormatVersion > planner.LostStorePlanFormatVersion {
-		return storedPlan{}, fmt.Errorf("plan has format version %d, expected %d: %w", plan.FormatVersion, planner.LostStorePlanFormatVersion, disk.ErrNewerFormat)
+	if plan.FormatVersion > planFormatVersion {
+		return storedPlan{}, fmt.Errorf("plan has format version %d, expected %d: %w", plan.FormatVersion, planFormatVersion, disk.ErrNewerFormat)
 	}
 	return storedPlan{plan, bytes.Clone(record.Value), record.Version}, nil
 }
 
 func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
-	plan := &adminv1.Plan{FormatVersion: planner.BasePlanFormatVersion, Topology: m.node.LoadTopology()}
+	plan := &adminv1.Plan{FormatVersion: planFormatVersion, Topology: m.node.LoadTopology()}
 	if plan.Topology == nil {
 		return storedPlan{}, errors.New("node has no topology")
 	}
@@ -97,7 +101,6 @@ func (m metadata) seedPlan(ctx context.Context) (storedPlan, error) {
 }
 
 func (m metadata) storePlan(ctx context.Context, plan *adminv1.Plan, expectedVersion uint64) (storedPlan, error) {
-	planner.RaisePlanFormat(plan)
 	value, err := encodePlan(plan)
 	if err != nil {
 		return storedPlan{}, err

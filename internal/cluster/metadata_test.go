@@ -47,17 +47,6 @@ func TestLoadPlan_ReplacesACachedPlanWithTheSameRecordVersion(t *testing.T) {
 	require.EqualValues(t, 100, loaded.plan.Topology.Version)
 }
 
-func TestLoadPlan_SeedsAFenceWithAFormatThatEarlierReleasesRefuse(t *testing.T) {
-	for lostStoreID, expectedVersion := range map[uint64]uint32{7: 2, 8: 1} {
-		node := &recordNode{topology: &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{{StoreId: 7}}, LostStoreIds: []uint64{lostStoreID}}}
-		_, err := metadata{node}.loadPlan(t.Context(), storedPlan{})
-		require.NoError(t, err)
-		stored, err := metadata{node}.loadPlan(t.Context(), storedPlan{})
-		require.NoError(t, err)
-		require.Equal(t, expectedVersion, stored.plan.FormatVersion)
-	}
-}
-
 func TestStorePlan_HoldsTheRevocationsOfTheMostShardsAfterARecovery(t *testing.T) {
 	node := &recordNode{topology: &nodev1.Topology{}}
 	for index := range uint64(placement.MaxShardCount + 1) {

@@ -13,7 +13,7 @@ import (
 // gzipMagic begins no protobuf message, because its first byte has an invalid wire type.
 const gzipMagic = "\x1f\x8b"
 
-// encodePlan compresses only a plan that exceeds a record, because earlier releases cannot read that.
+// encodePlan compresses only a plan that exceeds a record.
 // The replica IDs and versions of recovered shards make a plan several times larger.
 func encodePlan(plan *adminv1.Plan) ([]byte, error) {
 	value, err := plan.MarshalVT()

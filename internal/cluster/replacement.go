@@ -5,19 +5,15 @@ import (
 	"fmt"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/retry"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// locationFormatVersion identifies the first release whose controller records locations.
-const locationFormatVersion = 4
-
 // hasUnrecordedLocation reports whether a node's store has moved, so that a start at its previous location would still be adopted.
 func (s *Survey) hasUnrecordedLocation(descriptor *nodev1.NodeDescriptor) bool {
 	reported := s.Statuses[descriptor.Id]
-	return format.GetVersion(s.Topology) >= locationFormatVersion && planner.IsServing(descriptor, reported) && reported.Node.Location != descriptor.Location
+	return planner.IsServing(descriptor, reported) && reported.Node.Location != descriptor.Location
 }
 
 func (s *Survey) checkReplacement(descriptor *nodev1.NodeDescriptor) error {

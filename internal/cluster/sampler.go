@@ -66,7 +66,6 @@ func (s *Sampler) TakeSample(ctx context.Context, client *Client) (earlier, late
 	} else if later.Status.Repair != nil {
 		later.Status.estimateTimeLeft(s.repairStart.Status, later.Time.Sub(s.repairStart.Time))
 	}
-	client.reportStoppedController(ctx, later.Status)
 	later.Status.AssessHealth()
 	if ctx.Err() != nil {
 		// A canceled poll reports every node as unreachable.

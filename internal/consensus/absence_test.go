@@ -44,7 +44,7 @@ func (g *testGroup) pollActivation() (canActivate bool) {
 	g.runUntilIdle(func(m wire.Message) bool {
 		return connectNodes(2, 5)(m) || connectNodes(1, 5)(m) && isComparisonMessage(m)
 	})
-	return g.hosts[5].replica.CanActivate(func(nodeID uint32) bool { return nodeID <= 2 })
+	return g.hosts[5].replica.CanActivate()
 }
 
 // canActivateWithMarker reports whether node 5 can activate within retryTicks after restartWithMarker.
@@ -163,7 +163,7 @@ func TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
 	}
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4 6] have not answered")
 	require.True(t, r.TrustDisk())
-	require.True(t, r.CanActivate(func(uint32) bool { return false }))
+	require.True(t, r.CanActivate())
 }
 
 // Other stores run on the nodes of all voters that the replica knows.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/storage/logstore"
-	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -112,8 +111,7 @@ func (g *Group) acceptDisk() {
 }
 
 // CanActivate starts or advances the comparison of an inactive replica.
-// isVerified reports whether a node has found no evidence of an old disk.
-func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
+func (g *Group) CanActivate() bool {
 	a := &g.activation
 	a.unverifiedNodeIDs = nil
 	switch {
@@ -121,21 +119,8 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 		return false
 	case a.hasCompared:
 		return true
-	case g.hasVoterWithoutComparison():
-		hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership, isVerified)
-		if !hasHandshakes && a.laterMembership != nil {
-			hasHandshakes, _ = g.countHandshakes(a.laterMembership, isVerified)
-		}
-		if hasHandshakes {
-			g.acceptDisk()
-			return true
-		}
-		// The local membership may be outdated. The answers to a comparison have the later one.
-		if a.unverifiedNodeIDs = unverifiedNodeIDs; a.handshakeTicks == 0 {
-			return false
-		}
 	case a.isCurrent:
-		if hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership, g.hasAnswerFromNode); !hasHandshakes {
+		if hasHandshakes, unverifiedNodeIDs := g.countHandshakes(g.membership); !hasHandshakes {
 			a.unverifiedNodeIDs = unverifiedNodeIDs
 		}
 	}
@@ -144,28 +129,6 @@ func (g *Group) CanActivate(isVerified func(nodeID uint32) bool) bool {
 	}
 	g.advanceComparison()
 	return a.hasCompared
-}
-
-// hasVoterWithoutComparison reports a connected voter of a release that answers no
-// comparison. Until that one is upgraded, the handshakes of a majority are the only evidence.
-func (g *Group) hasVoterWithoutComparison() bool {
-	if g.host.GetFormatVersion() >= 2 {
-		return false
-	}
-	members := g.membership.Members
-	// Without a marker, a voter of a later membership must not replace a comparison by handshakes.
-	if a := &g.activation; a.isCurrent && a.comparison != nil {
-		for _, membership := range a.comparison.memberships {
-			members = slices.Concat(members, membership.Members)
-		}
-	}
-	return slices.ContainsFunc(members, func(other *nodev1.Member) bool {
-		if other.Learner || other.NodeId == g.nodeID || other.IsPlaceholder() {
-			return false
-		}
-		link := g.host.GetLink(other.NodeId)
-		return link.GetLiveStoreID() == other.StoreId && link.GetFlags()&transport.FlagCompares == 0
-	})
 }
 
 // mayVoteFor reports whether a candidate's log has all that this replica may have acknowledged.
@@ -233,7 +196,7 @@ func (g *Group) canConfirmMarker() bool {
 		return false
 	}
 	lacksMajority := func(membership *nodev1.Membership) bool {
-		isMajority, _ := g.countHandshakes(membership, g.hasAnswerFromNode)
+		isMajority, _ := g.countHandshakes(membership)
 		return !isMajority
 	}
 	// The answers do not have the memberships between first and the newest applied one.
@@ -255,9 +218,9 @@ func (g *Group) hasAnswerFromNode(nodeID uint32) bool {
 	return false
 }
 
-// countHandshakes reports whether this replica and the verified voters are a majority of a membership. Only
+// countHandshakes reports whether this replica and the voters that have answered are a majority of a membership. Only
 // a voter's own store can have seen an earlier process, so another store on its node does not count.
-func (g *Group) countHandshakes(membership *nodev1.Membership, isVerified func(nodeID uint32) bool) (isMajority bool, unverifiedNodeIDs []uint32) {
+func (g *Group) countHandshakes(membership *nodev1.Membership) (isMajority bool, unverifiedNodeIDs []uint32) {
 	balance := 0
 	for _, voter := range membership.Members {
 		switch {
@@ -266,7 +229,7 @@ func (g *Group) countHandshakes(membership *nodev1.Membership, isVerified func(n
 			balance++
 		case voter.IsPlaceholder():
 			balance--
-		case g.host.GetLink(voter.NodeId).GetLiveStoreID() == voter.StoreId && isVerified(voter.NodeId):
+		case g.host.GetLink(voter.NodeId).GetLiveStoreID() == voter.StoreId && g.hasAnswerFromNode(voter.NodeId):
 			balance++
 		default:
 			balance, unverifiedNodeIDs = balance-1, append(unverifiedNodeIDs, voter.NodeId)

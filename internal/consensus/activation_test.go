@@ -29,7 +29,7 @@ func (g *testGroup) rollBack(nodeID uint32, recordCount int) *Group {
 // runComparison reports whether the replica gets its evidence, and then activates it.
 func (g *testGroup) runComparison(r *Group, isDelivered func(wire.Message) bool) bool {
 	for range 3 * retryTicks {
-		if r.CanActivate(func(uint32) bool { return true }) {
+		if r.CanActivate() {
 			r.active = true
 			return true
 		}
@@ -215,7 +215,7 @@ func TestDivergence_StopsEveryReplica(t *testing.T) {
 			g.runUntilIdle(deliverAll)
 			require.Contains(t, leader.GetStatus().Divergence, "nodes [1]")
 			for _, h := range g.hosts[1:] {
-				require.False(t, h.replica.IsActive() || h.replica.CanActivate(func(uint32) bool { return true }), "node %d", h.replica.nodeID)
+				require.False(t, h.replica.IsActive() || h.replica.CanActivate(), "node %d", h.replica.nodeID)
 			}
 		})
 	}

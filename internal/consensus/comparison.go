@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dorellpay/onelog/internal/storage/logstore"
-	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -148,7 +147,7 @@ func (g *Group) requestAnswer(voter *nodev1.Member) {
 	}
 	link := g.host.GetLink(voter.NodeId)
 	link.Require()
-	if link.GetLiveStoreID() == voter.StoreId && link.GetFlags()&transport.FlagCompares != 0 {
+	if link.GetLiveStoreID() == voter.StoreId {
 		c.askedIDs = append(c.askedIDs, voter.ReplicaId)
 		g.sendMessage(link, wire.Message{Kind: wire.KindCompare, To: voter.ReplicaId, Term: max(c.fenceTerm, 1), Commit: c.nonce})
 	}

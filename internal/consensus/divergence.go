@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -51,9 +50,7 @@ func (g *Group) declareDivergence(leaderTerm uint64) {
 // rejectAcknowledgement handles one beyond the leader's log. A follower answers
 // an append before its commit index with that index, so it has other entries.
 func (g *Group) rejectAcknowledgement(follower *member) {
-	if follower.link.GetFlags()&transport.FlagCompares != 0 {
-		g.sendMessage(follower.link, wire.Message{Kind: wire.KindDiverged, To: follower.id, Term: g.term, Reject: true})
-	}
+	g.sendMessage(follower.link, wire.Message{Kind: wire.KindDiverged, To: follower.id, Term: g.term, Reject: true})
 	g.recordDivergence(follower.id)
 }
 
@@ -74,7 +71,7 @@ func (g *Group) tickDivergence() {
 		return
 	}
 	for index := range g.members {
-		if other := &g.members[index]; other.link != nil && other.link.GetFlags()&transport.FlagCompares != 0 {
+		if other := &g.members[index]; other.link != nil && other.isLive() {
 			g.sendMessage(other.link, wire.Message{Kind: wire.KindDiverged, To: other.id, Term: g.term})
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -31,8 +30,6 @@ type testGroup struct {
 	// downNodeIDs have no connection to any node.
 	downNodeIDs []uint32
 	isCongested bool
-	// firstReleaseNodeIDs announce a release that answers no comparison.
-	firstReleaseNodeIDs []uint32
 	// seenBootID is every node's sighting of every other one. Each log contains only the boot 0.
 	seenBootID uint64
 	// usesOnlyLibrary keeps followers from bypassing the library.
@@ -53,8 +50,6 @@ type testHost struct {
 	streamLinks []*streamLink
 
 	isThrottled, isFull bool
-	// formatVersion is the current one if 0.
-	formatVersion uint32
 	// logRoom is unlimited if 0.
 	logRoom int64
 	// records[:durableCount] survive a power loss.
@@ -91,12 +86,7 @@ func (l testLink) GetLiveStoreID() uint64 {
 	return testStoreID
 }
 
-func (l testLink) GetFlags() transport.Flags {
-	if slices.Contains(l.group.firstReleaseNodeIDs, l.nodeID) {
-		return 0
-	}
-	return transport.FlagCompares
-}
+func (testLink) GetFlags() transport.Flags { return 0 }
 
 func (l testLink) GetNodeID() uint32        { return l.nodeID }
 func (l testLink) GetStream(uint32) *Stream { return nil }
@@ -104,7 +94,6 @@ func (l testLink) Require()                 {}
 func (l testLink) IsCongested() bool        { return l.group.isCongested }
 func (l testLink) IsSuspect() bool          { return false }
 
-func (h *testHost) GetFormatVersion() uint32          { return cmp.Or(h.formatVersion, format.CurrentVersion) }
 func (h *testHost) GetRandom() uint64                 { return h.group.random.Uint64() }
 func (h *testHost) IsLightlyLoaded() bool             { return false }
 func (h *testHost) IsUnfit() bool                     { return false }

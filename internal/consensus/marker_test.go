@@ -49,10 +49,10 @@ func TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newTestGroup(t, 6)
-			r, isVerified := g.rollBack(1, 0), func(uint32) bool { return true }
+			r := g.rollBack(1, 0)
 			r.setMembership(test.local)
 			r.AssumeCurrent()
-			require.False(t, r.CanActivate(isVerified))
+			require.False(t, r.CanActivate())
 			nonce := r.activation.comparison.nonce
 			for senderID, memberships := range test.answers {
 				response := wire.Message{Kind: wire.KindCompareResponse, From: senderID, To: 1, Term: 1, Commit: nonce}
@@ -63,42 +63,22 @@ func TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers(t *testing.T)
 				}
 				g.deliverMessage(response)
 			}
-			require.Equal(t, test.isActivationExpected, r.CanActivate(isVerified))
+			require.Equal(t, test.isActivationExpected, r.CanActivate())
 		})
 	}
 }
 
-func TestMarker_CountsNoHandshakeOfAnotherStoreInFormatVersion1(t *testing.T) {
+func TestMarker_CountsNoHandshakeOfAnotherStore(t *testing.T) {
 	for storeID, isActivationExpected := range map[uint64]bool{testStoreID: true, testStoreID + 1: false} {
 		g := newTestGroup(t, 3)
-		g.hosts[1].formatVersion, g.membership.Members[1].StoreId = 1, storeID
-		g.firstReleaseNodeIDs = []uint32{3}
+		g.membership.Members[1].StoreId = storeID
 		r := g.rollBack(1, 0)
 		r.AssumeCurrent()
-		require.Equal(t, isActivationExpected, r.CanActivate(func(nodeID uint32) bool { return nodeID == 2 }), "store ID %d", storeID)
-	}
-}
-
-// Node 1 has a marker and the voters 1, 2 and 3, of which 3 is down. Node 2 answers with five voters.
-func TestMarker_CountsHandshakesOnlyBesideAVoterWithoutComparison(t *testing.T) {
-	for name, test := range map[string]struct {
-		firstReleaseNodeIDs  []uint32
-		isActivationExpected bool
-	}{
-		"no such voter":               {nil, false},
-		"stopped voter":               {[]uint32{3}, false},
-		"running voter":               {[]uint32{2}, true},
-		"voter of a later membership": {[]uint32{4}, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newTestGroup(t, 5)
-			g.hosts[1].formatVersion, g.downNodeIDs, g.firstReleaseNodeIDs = 1, []uint32{3}, test.firstReleaseNodeIDs
-			g.hosts[2].replica.setMembership(newMembership(5, 1, 2, 3, 4, 5))
-			r := g.rollBack(1, 0)
-			r.setMembership(newMembership(1, 1, 2, 3))
-			r.AssumeCurrent()
-			require.Equal(t, test.isActivationExpected, g.runComparison(r, connectNodes(1, 2)))
-		})
+		require.False(t, r.CanActivate())
+		encoded, err := g.membership.MarshalVT()
+		require.NoError(t, err)
+		g.deliverMessage(wire.Message{Kind: wire.KindCompareResponse, From: 2, To: 1, Term: 1, Commit: r.activation.comparison.nonce, Context: wire.AppendBytes(nil, encoded)})
+		require.Equal(t, isActivationExpected, r.CanActivate(), "store ID %d", storeID)
 	}
 }
 
@@ -112,5 +92,5 @@ func TestMarker_WithoutAMajorityOfALaterMembershipIsAWaitThatTrustDiskEnds(t *te
 	require.False(t, g.runComparison(r, connectNodes(1, 2, 5)))
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4] have not answered")
 	require.True(t, r.TrustDisk())
-	require.True(t, r.CanActivate(func(uint32) bool { return false }))
+	require.True(t, r.CanActivate())
 }

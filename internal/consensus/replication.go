@@ -235,8 +235,7 @@ func (g *Group) startSnapshot(to *member) {
 // the voters that keep up, because the leader's node is the busiest. After a failed transfer from
 // them it is the leader, so that no single faulty source blocks the member.
 func (g *Group) ListSnapshotSources(replicaID uint64) (sources []*nodev1.Member) {
-	// A node of format version 1 serves no replica.
-	if g.findMember(replicaID).failedSnapshotCount%2 == 0 && g.host.GetFormatVersion() >= 2 {
+	if g.findMember(replicaID).failedSnapshotCount%2 == 0 {
 		for index := range g.members {
 			if other := &g.members[index]; other.id != replicaID && g.canLead(other, g.hardState.Commit) {
 				sources = append(sources, g.membership.Members[index])

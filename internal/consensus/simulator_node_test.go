@@ -306,9 +306,9 @@ func (l *simLink) GetFlags() transport.Flags {
 	case s.nodes[l.nodeID].kind == nodeWithLibrary:
 		return transport.FlagReady
 	case s.now < s.nodes[l.nodeID].unfitUntil:
-		return transport.FlagUnfit | transport.FlagCompares
+		return transport.FlagUnfit
 	}
-	return transport.FlagReady | transport.FlagCompares
+	return transport.FlagReady
 }
 
 func (l *simLink) GetStream(shard uint32) *Stream {

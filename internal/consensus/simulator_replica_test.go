@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -88,7 +87,9 @@ func (w *simWorker) startReplica(model *shardModel) {
 	checkNoError(r.group.Start())
 	r.group.SetPreferredNode(s.preferredNodeID, false)
 	// The library answers no comparison.
-	if s.hasLibraryNodes || s.drawChance(0.7) {
+	if s.hasLibraryNodes {
+		r.group.acceptDisk()
+	} else if s.drawChance(0.7) {
 		r.group.AssumeCurrent()
 	}
 }
@@ -119,7 +120,7 @@ func (r *simReplica) advanceActivation() bool {
 		g.TrustDisk()
 	}
 	wasInactive := !g.IsActive()
-	if wasInactive && g.CanActivate(func(nodeID uint32) bool { return !r.GetLink(nodeID).IsSuspect() }) {
+	if wasInactive && g.CanActivate() {
 		g.Activate()
 	}
 	return wasInactive
@@ -228,14 +229,6 @@ func (w *simWorker) receiveSnapshot(model *shardModel, snapshot *nodev1.AppliedS
 }
 
 // The methods below implement Host.
-
-// GetFormatVersion returns 1 beside a library node, because only that version has nodes that answer no comparison.
-func (r *simReplica) GetFormatVersion() uint32 {
-	if r.node.simulator.hasLibraryNodes {
-		return 1
-	}
-	return format.CurrentVersion
-}
 
 func (r *simReplica) GetLink(nodeID uint32) Link        { return r.worker.links[nodeID] }
 func (r *simReplica) GetRandom() uint64                 { return r.node.simulator.random.Uint64() }

@@ -221,6 +221,9 @@ func (f Finder) fetchNodeRouting(ctx context.Context, address string, knownVersi
 		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to %s, expected name %q", address, formatCluster(routing), f.ClusterName))
 	case knownVersion == 0 && len(routing.Shards) == 0:
 		return nil, fmt.Errorf("%s: routing has no shards", address)
+	// Without these, the router could not connect, or a late retry could apply again.
+	case len(routing.Shards) > 0 && (!routing.ServesFramedProtocol || !routing.ChecksRetryDeadlines || !routing.TracksImports):
+		return nil, retry.MarkPermanent(fmt.Errorf("%s belongs to a cluster below format version 3; upgrade its nodes before its clients", address))
 	}
 	return routing, nil
 }

@@ -9,15 +9,24 @@
 package format
 
 import (
+	"errors"
+	"fmt"
+
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // CurrentVersion is the highest format version that this release supports.
 const CurrentVersion uint32 = 5
 
+// PreviousVersion is the format version of the previous release, 9b471f3, which is the only other one that a node runs beside.
+const PreviousVersion uint32 = 4
+
 // GetVersion returns the format version that the cluster's nodes may write. A
 // node must read every version up to CurrentVersion, whatever its topology says.
-func GetVersion(topology *nodev1.Topology) uint32 { return max(1, topology.GetFormatVersion()) }
+// A topology below PreviousVersion needs no reservation, because the peer protocol then excludes every other release.
+func GetVersion(topology *nodev1.Topology) uint32 {
+	return max(PreviousVersion, topology.GetFormatVersion())
+}
 
 // GetReservedVersion returns the highest format version that a data directory
 // with this topology may hold.
@@ -28,4 +37,23 @@ func GetReservedVersion(topology *nodev1.Topology) uint32 {
 // GetSupportedVersion returns the highest format version that a node supports.
 func GetSupportedVersion(status *nodev1.NodeStatus) uint32 {
 	return max(1, status.GetMaxFormatVersion())
+}
+
+// ErrOlderRelease names the step that upgrades a cluster of any release.
+var ErrOlderRelease = errors.New("a cluster upgrades one node at a time only from release 9b471f3 at format version 4; " +
+	"stop all nodes, and then start all of them with this release")
+
+// CheckRelease returns an error unless this release may run beside the node that has reported status.
+// clusterVersion is Topology.format_version.
+func CheckRelease(status *nodev1.NodeStatus, clusterVersion uint32) error {
+	switch {
+	case status.GetMaxFormatVersion() >= CurrentVersion:
+		return nil
+	// The earlier builds with PreviousVersion lack that flag.
+	case !status.GetProtectsLostStores():
+		return fmt.Errorf("the node runs a release before 9b471f3, which supports format version %d: %w", GetSupportedVersion(status), ErrOlderRelease)
+	case clusterVersion < PreviousVersion:
+		return fmt.Errorf("the node runs release 9b471f3 at format version %d: %w", max(1, clusterVersion), ErrOlderRelease)
+	}
+	return nil
 }

@@ -184,7 +184,6 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 	if stored, found := e.pendingResults[sessionKey{identity.ClientId, identity.Sequence}]; found {
 		return decodeResponse(stored)
 	}
-	shrinksTable := false
 	if current := e.state.sessions.sessions[identity.ClientId]; current != nil {
 		if index, found := current.searchResult(identity.Sequence); found {
 			return decodeResponse(current.getResponse(current.results[index]))
@@ -193,16 +192,8 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 			return NewUnknown(onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED,
 				fmt.Sprintf("sequence %d is below first_unanswered %d", identity.Sequence, current.firstUnanswered))
 		}
-		shrinksTable = len(current.results) > 0 && identity.FirstUnanswered > current.results[0].sequence
 	}
-	if response := e.checkSessionExpiry(identity); response != nil {
-		return response
-	}
-	if e.state.sessions.size > maxSessionBytes && !shrinksTable && e.host.GetFormatVersion() < sessionRecordVersion {
-		return NewTransientRefusal(request.ReasonSessionLimit,
-			fmt.Sprintf("the shard's sessions hold %d bytes, the limit is %d", e.state.sessions.size, maxSessionBytes))
-	}
-	return nil
+	return e.checkSessionExpiry(identity)
 }
 
 func appendResponse(buffer []byte, response *onelogv1.Response) []byte {

@@ -10,9 +10,6 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// graceBoundVersion is the format version that has grace bounds.
-const graceBoundVersion = 4
-
 // graceBounds is immutable, and covers a shard's idempotency records whose grace period is below the longest.
 // A repeat with a longer retention has a retry deadline that such a record does not outlast.
 type graceBounds []*nodev1.GraceBound
@@ -39,8 +36,7 @@ func (b graceBounds) replaceBound(bound *nodev1.GraceBound) graceBounds {
 
 // coverRecord makes the bounds cover a new idempotency record.
 func (e *Evaluator) coverRecord(expiresAt, graceMs uint64) {
-	// The log can be newer than the node's topology.
-	if graceMs >= uint64(request.MaxRetryDuration.Milliseconds()) || len(e.graceBounds) == 0 && e.host.GetFormatVersion() < graceBoundVersion {
+	if graceMs >= uint64(request.MaxRetryDuration.Milliseconds()) {
 		return
 	}
 	// The new bound is a grace period ahead, so that few entries carry one.

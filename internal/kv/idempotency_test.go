@@ -244,13 +244,6 @@ func TestRepeat_OfAnImportedRecordIsRefusedOnceThatMayHaveExpired(t *testing.T) 
 	requireError(t, shard.applyAttempt(shortRetentionMs+minGraceMs, repeat), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 }
 
-func TestGraceBound_NeedsFormatVersion4(t *testing.T) {
-	shard := newTimedShard(t)
-	shard.formatVersion = 3
-	shard.applyAttempt(0, shard.startCall("payment", 1, shortRetentionMs))
-	require.Empty(t, shard.state.Export().GraceBounds)
-}
-
 func TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention(t *testing.T) {
 	for delayMs := uint64(0); delayMs <= 2*minExtensionMs; delayMs += 1000 {
 		shard := newTimedShard(t)

@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
@@ -65,9 +64,6 @@ func (p *importProgress) addPosition(position *onelogv1.ImportPosition) (isNew b
 // evaluateAtImportPosition executes a put unless its position was applied. The
 // progress also deduplicates the attempts of a session, so no response is stored.
 func (e *Evaluator) evaluateAtImportPosition(task *Task, scratch *Scratch) *onelogv1.Response {
-	if version := e.host.GetFormatVersion(); version < sessionRecordVersion {
-		return NewTransientRefusal(request.ReasonSessionLimit, fmt.Sprintf("format version %d cannot store an import's progress", version))
-	}
 	var progress importProgress
 	progressIndex := task.findLookup(lookupImportProgress)
 	if stored := scratch.records[progressIndex]; stored.Version != 0 && !e.time.HasExpired(keyspace.KindSession, stored) {

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// maxSessionBytes bounds a shard's session table in format version 1, which has
-	// no session records. Above it, the leader refuses writes that would not shrink the table.
-	maxSessionBytes = 32 << 20
 	// sessionOverhead and resultOverhead approximate the memory of the structs.
 	sessionOverhead      = 128
 	resultOverhead       = 16

@@ -12,8 +12,6 @@ import (
 // empty response: either under the request's own identity or, if the table is
 // full, under overflowClientID. Only a request that has a marker looks for a record.
 const (
-	// sessionRecordVersion is the format version that has session records.
-	sessionRecordVersion = 2
 	maxTableResponseSize = 1 << 10
 	maxSessionTableSize  = 4 << 20
 	// overflowClientID is no client's ID. Its session is a marker for all requests.
@@ -57,7 +55,7 @@ func (e *Evaluator) findSessionResponse(task *Task, scratch *Scratch) (response 
 func (e *Evaluator) storeSessionResponse(task *Task, scratch *Scratch) {
 	identity, response := task.Request.Session, scratch.response
 	isFull := e.state.sessions.size > min(maxSessionTableSize, e.host.GetSessionBudget())
-	if (isFull || len(response) > maxTableResponseSize) && e.host.GetFormatVersion() >= sessionRecordVersion {
+	if isFull || len(response) > maxTableResponseSize {
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: e.getTimeEpoch(), ExpiresAt: identity.ExpiresAtMs, Value: response})
 		// Only a task with a marker has the lookup.
 		scratch.key = appendSessionKey(scratch.key[:0], task.slot, identity)

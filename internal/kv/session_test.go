@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/keyspace"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -87,21 +86,4 @@ func TestSession_ExecutesOnceWhenTableIsFull(t *testing.T) {
 			require.Zero(t, shard.state.sessions.size)
 		})
 	}
-}
-
-func TestSession_WritesNoSessionRecordInFormatVersion1(t *testing.T) {
-	shard := newTestShard(t)
-	shard.formatVersion = 1
-	shard.executeRequest(buildPut("large", make([]byte, 1<<20), 0))
-	for clientID := uint64(1); clientID <= 32; clientID++ {
-		require.Equal(t, onelogv1.Outcome_OUTCOME_CONDITION_FAILED, shard.executeRequest(buildLargeFailure(clientID)).Outcome)
-		shard.applyAll()
-	}
-	requireError(t, shard.executeRequest(buildLargeFailure(33)), onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_OVERLOADED)
-	shard.flushAll()
-	for key := range shard.engine {
-		require.EqualValues(t, keyspace.KindData, key[keyspace.PrefixSize-1])
-	}
-	shard.formatVersion = 2
-	require.Equal(t, onelogv1.Outcome_OUTCOME_CONDITION_FAILED, shard.executeRequest(buildLargeFailure(33)).Outcome)
 }

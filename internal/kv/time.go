@@ -16,12 +16,10 @@ const maxRewindCount = 16
 // minOutageMs tells an outage from the jitter of cluster time.
 const minOutageMs = 1000
 
-// FormatSource knows the cluster's format version.
-type FormatSource interface{ GetFormatVersion() uint32 }
-
 // Host is the node of an Evaluator.
 type Host interface {
-	FormatSource
+	// GetFormatVersion returns the format version that this node may write. The log may already have a higher one: see package format.
+	GetFormatVersion() uint32
 	// GetElapsedMilli returns monotonic milliseconds.
 	GetElapsedMilli() int64
 	// GetServiceMilli returns monotonic milliseconds that stand still while the shard cannot answer.
@@ -30,15 +28,8 @@ type Host interface {
 	GetSessionBudget() int
 }
 
-// CanRewind reports whether a leader on host may set deadline time back.
-func CanRewind(time *shardtime.Time, host FormatSource) bool {
-	return hasTwoClocks(time, host) && len(time.Rewinds) < maxRewindCount
-}
-
-// hasTwoClocks also trusts the log, which can be newer than the node's topology.
-func hasTwoClocks(time *shardtime.Time, host FormatSource) bool {
-	return time.NeedsFormatVersion2() || host.GetFormatVersion() >= 2
-}
+// CanRewind reports whether a leader may set deadline time back.
+func CanRewind(time *shardtime.Time) bool { return len(time.Rewinds) < maxRewindCount }
 
 // getMeasuredTime returns the present measured time, which is later than e.measuredTime while an entry stays open.
 func (e *Evaluator) getMeasuredTime() uint64 {
@@ -73,7 +64,7 @@ func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
 	time, elapsed := &e.time, e.host.GetServiceMilli()
 	e.measuredTime, e.measuredAt = e.getMeasuredTime(), elapsed
 	previous, isFirstEntry := *time, time.Deadline == 0
-	rewinds := now != 0 && now+clock.MaxDeviationMs < time.Deadline && CanRewind(time, e.host)
+	rewinds := now != 0 && now+clock.MaxDeviationMs < time.Deadline && CanRewind(time)
 	if rewinds {
 		e.lastVersion++
 		if e.overflowExpiry <= time.Deadline {
@@ -83,7 +74,7 @@ func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
 	if now > time.Deadline || rewinds {
 		time.SetDeadline(now, e.lastVersion)
 	}
-	if isFirstEntry || !rewinds && !hasTwoClocks(time, e.host) {
+	if isFirstEntry {
 		e.measuredTime = time.Deadline
 		return false
 	}
@@ -195,10 +186,7 @@ func (e *Evaluator) checkExpiry(field string, expiresAt, epoch uint64, isRewound
 
 // addShardTime lets a call without an unanswered attempt renew its expiry.
 func (e *Evaluator) addShardTime(response *onelogv1.Response) *onelogv1.Response {
-	// A forwarding node of format version 1 would not remove it after an unknown outcome.
-	if hasTwoClocks(&e.time, e.host) {
-		response.Error.ShardTime = &onelogv1.ShardTime{TimeMs: e.time.Deadline, Epoch: e.getTimeEpoch()}
-	}
+	response.Error.ShardTime = &onelogv1.ShardTime{TimeMs: e.time.Deadline, Epoch: e.getTimeEpoch()}
 	return response
 }
 

@@ -158,21 +158,6 @@ func TestIdempotency_ExpiresAfterItsRetentionInMeasuredTime(t *testing.T) {
 	}
 }
 
-func TestEntry_HasOnlyDeadlineTimeInFormatVersion1(t *testing.T) {
-	shard := newTimedShard(t)
-	shard.formatVersion = 1
-	for _, stepMs := range []int64{0, hourMs, -hourMs} {
-		shard.stepClock(stepMs)
-		shard.applyPayment(fmt.Sprint(stepMs), hourMs)
-		shard.applyAll()
-		require.Zero(t, shard.log[len(shard.log)-1][0])
-	}
-	// The upgrade sets the shard's time back, and keeps the newest record.
-	shard.formatVersion = 2
-	require.EqualValues(t, 3, shard.applyPayment(fmt.Sprint(-hourMs), hourMs))
-	require.Equal(t, shard.now, shard.evaluator.time.Deadline)
-}
-
 func TestShardTime_StandsStillAtTheLimitOfRewinds(t *testing.T) {
 	shard := newTimedShard(t)
 	for range maxRewindCount + 3 {

@@ -67,7 +67,7 @@ func (e *Evaluator) ObserveClusterTime(now uint64) (reachedTime uint64) {
 	}
 	last, elapsed := &e.lastObservation, e.host.GetElapsedMilli()
 	reachedTime = last.time + uint64(elapsed-last.elapsed)
-	if last.time != 0 && now+clock.MaxDeviationMs < reachedTime && CanRewind(&e.time, e.host) {
+	if last.time != 0 && now+clock.MaxDeviationMs < reachedTime && CanRewind(&e.time) {
 		return reachedTime
 	}
 	*last = timeSample{time: now, elapsed: elapsed}

@@ -16,9 +16,6 @@ import (
 // timeSourceCount is the number of nodes outside its shards that a starting node asks for the time.
 const timeSourceCount = 4
 
-// steadyClockFormatVersion is the format version from which every node has a steady clock.
-const steadyClockFormatVersion = 2
-
 // markerSteadyStore implements clock.SteadyStore. Its conversions can only make the clock earlier.
 type markerSteadyStore struct {
 	marker *marker.Marker

@@ -178,7 +178,7 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	if err := n.directory.discardPreparedJoin(); err != nil {
 		return err
 	}
-	topology, err := n.directory.loadTopology()
+	topology, err := n.directory.loadTopology(func(stored *nodev1.Topology) error { return n.checkPeerReleases(ctx, identity, stored) })
 	if err != nil {
 		return err
 	}

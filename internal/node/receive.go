@@ -19,7 +19,7 @@ import (
 
 // A receiver pulls a snapshot from one of the sources that the leader offers. Only it knows all
 // its transfers, so it can spread them over its peers. It also has a gRPC client's window: a
-// server's small one costs a round trip per chunk. Restore and release 1.0.0 offer no source, and push.
+// server's small one costs a round trip per chunk. Restore and recover offer no source, and push.
 
 // sourceCounts counts the snapshots that are being pulled, by node ID.
 type sourceCounts struct {

@@ -101,7 +101,6 @@ func (w *worker) applyTopology() {
 // activateReplicas starts each replica that has evidence of a current disk, once
 // no reachable peer has found any of an old one.
 func (w *worker) activateReplicas() (anyPending bool) {
-	isVerified := func(nodeID uint32) bool { return w.getLink(nodeID).IsVerified() }
 	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.hasQueriedTopologies() && w.store.ctx.Err() == nil
 	loss := w.store.getPossibleLoss()
 	for _, hosted := range w.replicas {
@@ -111,7 +110,7 @@ func (w *worker) activateReplicas() (anyPending bool) {
 		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended || w.isRevoked(hosted) {
 			continue
 		}
-		if attemptedAll && hosted.CanActivate(isVerified) {
+		if attemptedAll && hosted.CanActivate() {
 			hosted.Activate()
 			w.markDirty(hosted)
 		} else {

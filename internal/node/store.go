@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/snapshot"
@@ -205,9 +204,9 @@ func (s *store) openFiles() (err error) {
 		HasStore: func(nodeID uint32, storeID uint64) bool {
 			return findDescriptor(s.node.LoadTopology(), nodeID).HasStore(storeID)
 		},
-		MayLackSteadyClocks: func() bool { return format.GetVersion(s.node.LoadTopology()) < steadyClockFormatVersion },
-		Loops:               loops,
-		OnMessages:          s.dispatchMessages,
+		GetStoredFormatVersion: func() uint32 { return s.node.LoadTopology().GetFormatVersion() },
+		Loops:                  loops,
+		OnMessages:             s.dispatchMessages,
 		OnPeerChange: func(peer *transport.Peer, up bool) {
 			s.node.isAddressConfirmed.Store(true)
 			if up {

@@ -29,7 +29,8 @@ func getFileVersion(topology *nodev1.Topology) uint32 {
 	return min(format.GetReservedVersion(topology), format.CurrentVersion)
 }
 
-func (d directory) loadTopology() (*nodev1.Topology, error) {
+// loadTopology raises the version of the file to that of the topology, unless check refuses the topology.
+func (d directory) loadTopology(check func(*nodev1.Topology) error) (*nodev1.Topology, error) {
 	path := d.joinPath(topologyName)
 	payload, fileVersion, err := disk.ReadVersionedFile(d.fs, path, format.CurrentVersion)
 	if errors.Is(err, os.ErrNotExist) {
@@ -41,7 +42,10 @@ func (d directory) loadTopology() (*nodev1.Topology, error) {
 	if err := topology.UnmarshalVT(payload); err != nil {
 		return nil, fmt.Errorf("decode %s: %w: %w", path, err, disk.ErrCorrupt)
 	}
-	// An older release stores a reservation without marking the file.
+	if err := check(topology); err != nil {
+		return nil, err
+	}
+	// An older release has written a lower version, also with a reservation.
 	if fileVersion < getFileVersion(topology) {
 		err = d.writeTopology(topology)
 	}

@@ -42,7 +42,7 @@ func (s *Shard) observeRewind() {
 // next entry would set it back.
 func (s *Shard) GetTimeAhead() uint64 {
 	shardTime, now := s.state.GetShardTime(), s.getTime()
-	if now == 0 || kv.CanRewind(&shardTime, s.host) {
+	if now == 0 || kv.CanRewind(&shardTime) {
 		return 0
 	}
 	return shardTime.Deadline - min(shardTime.Deadline, now)

@@ -37,9 +37,6 @@ func (t *Time) ToRetention(deadline uint64) uint64 { return deadline - uint64(t.
 // ToDeadline is the inverse of ToRetention.
 func (t *Time) ToDeadline(retention uint64) uint64 { return retention + uint64(t.RetentionLag) }
 
-// NeedsFormatVersion2 reports whether format version 1, which has only Deadline, cannot hold t.
-func (t *Time) NeedsFormatVersion2() bool { return t.RetentionLag != 0 || len(t.Rewinds) > 0 }
-
 // HasExpired reports whether a record of a kind is absent at t.
 func (t *Time) HasExpired(kind keyspace.Kind, record keyspace.Record) bool {
 	if kind.UsesRetentionTime() {

@@ -130,7 +130,7 @@ func (t *Transport) updateClusterClock(tick int64) {
 			peer.detachConnection(c)
 		}
 		// A starting peer sends its wall clock, which is not the clock that it will continue.
-		if estimate.isKnown && (estimate.isSteady || t.config.MayLackSteadyClocks != nil && t.config.MayLackSteadyClocks()) {
+		if estimate.isKnown && estimate.isSteady {
 			samples.Readings = append(samples.Readings, clock.Reading{
 				NodeID: peer.nodeID, StoreID: storeID, MinOffset: estimate.offset, MaxOffset: estimate.highestOffset + estimate.maxDelay,
 				IsProvisional: estimate.isProvisional(),

@@ -92,6 +92,9 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 		return fmt.Errorf("%w: node %d of cluster %016x expects node %d, but this is node %d of cluster %016x",
 			errIncompatible, remote.fromNodeID, remote.clusterID, remote.toNodeID, nodeID, t.config.ClusterID)
 	}
+	if err := t.checkRelease(remote); err != nil {
+		return err
+	}
 	if dialed {
 		c.peer.registeredBootID.Store(remote.position.BootID)
 	} else if err := t.GetPeer(uint32(remote.fromNodeID)).checkCaller(remote); err != nil {

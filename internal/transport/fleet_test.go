@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -41,6 +43,8 @@ type fleet struct {
 	transports map[uint32]*Transport
 	processes  map[uint32]*simnet.Process
 	pairs      map[nodePair]bool
+	// formatVersions has the nodes that are not at format.CurrentVersion.
+	formatVersions map[uint32]uint32
 	// No ticker runs before stallEndTime, in Unix nanoseconds.
 	stallEndTime atomic.Int64
 
@@ -95,7 +99,8 @@ func (f *fleet) startNode(ctx context.Context, t *testing.T, id uint32, process 
 	transport, err := New(ctx, Config{
 		Loops:   []*eventloop.Loop{loop},
 		Network: process, Clock: clock.System{}, Logger: slog.New(slog.DiscardHandler), Log: idleLog{}, ClusterID: 1, StoreID: uint64(id), NodeID: id,
-		ResolveAddress: func(nodeID uint32) string { return fmt.Sprint("host", nodeID, ":7403") },
+		GetStoredFormatVersion: func() uint32 { return cmp.Or(f.formatVersions[id], format.CurrentVersion) },
+		ResolveAddress:         func(nodeID uint32) string { return fmt.Sprint("host", nodeID, ":7403") },
 		OnTick: func() Flags {
 			time.Sleep(time.Until(time.Unix(0, f.stallEndTime.Load())))
 			return FlagReady

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	protocolMagic   = 0x50474f4c454e4f // "ONELOGP"
-	protocolVersion = 1
+	protocolMagic = 0x50474f4c454e4f // "ONELOGP"
+	// protocolVersion has the messages of previousProtocolVersion. Earlier releases refuse it.
+	protocolVersion, previousProtocolVersion = 2, 1
 	// helloSize is the magic, the version and helloFieldCount fields.
 	helloFieldCount = 11
 	helloSize       = 8 * (2 + helloFieldCount)
@@ -55,11 +56,12 @@ const (
 	FlagOutOfSpace Flags = 1 << 6
 )
 
-// FlagCompares means that the sender's release answers probes and wire.KindCompare.
-const FlagCompares Flags = 1 << 7
+// flagCompares is always set. Release 9b471f3 sends probes and wire.KindCompare only to a peer that sets it.
+const flagCompares Flags = 1 << 7
 
 // hello is the first message in each direction of a connection.
 type hello struct {
+	version                                  uint64
 	clusterID, fromNodeID, toNodeID, storeID uint64
 	position                                 logstore.Position
 	// seen is the recipient's latest position that the sender knows.
@@ -76,7 +78,7 @@ func (h *hello) listFields() [helloFieldCount]*uint64 {
 
 func writeHello(writer io.Writer, h hello) error {
 	data := binary.LittleEndian.AppendUint64(make([]byte, 0, helloSize), protocolMagic)
-	data = binary.LittleEndian.AppendUint64(data, protocolVersion)
+	data = binary.LittleEndian.AppendUint64(data, h.version)
 	for _, field := range h.listFields() {
 		data = binary.LittleEndian.AppendUint64(data, *field)
 	}
@@ -93,10 +95,10 @@ func readHello(reader io.Reader) (hello, error) {
 	if decoder.ReadUint64() != protocolMagic {
 		return hello{}, fmt.Errorf("%w: it does not speak the OneLog peer protocol", errIncompatible)
 	}
-	if version := decoder.ReadUint64(); version != protocolVersion {
-		return hello{}, fmt.Errorf("%w: peer protocol version %d, this release supports %d", errIncompatible, version, protocolVersion)
+	h := hello{version: decoder.ReadUint64()}
+	if h.version != protocolVersion && h.version != previousProtocolVersion {
+		return hello{}, fmt.Errorf("%w: peer protocol version %d, this release supports %d and %d", errIncompatible, h.version, previousProtocolVersion, protocolVersion)
 	}
-	var h hello
 	for _, field := range h.listFields() {
 		*field = decoder.ReadUint64()
 	}

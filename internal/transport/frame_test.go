@@ -34,10 +34,9 @@ func TestDecodeFrame_RefusesOversizedFrameBeforeItsBody(t *testing.T) {
 
 func TestReadHello_RefusesNewerVersion(t *testing.T) {
 	var buffer bytes.Buffer
-	require.NoError(t, writeHello(&buffer, hello{}))
-	buffer.Bytes()[8]++
+	require.NoError(t, writeHello(&buffer, hello{version: protocolVersion + 1}))
 	_, err := readHello(&buffer)
-	require.ErrorContains(t, err, "peer protocol version 2, this release supports 1")
+	require.ErrorContains(t, err, "peer protocol version 3, this release supports 1 and 2")
 }
 
 func FuzzDecodeFrame(f *testing.F) {
@@ -53,7 +52,7 @@ func FuzzDecodeFrame(f *testing.F) {
 
 func FuzzReadHello(f *testing.F) {
 	var seed bytes.Buffer
-	require.NoError(f, writeHello(&seed, hello{clusterID: 1, fromNodeID: 2, toNodeID: 3}))
+	require.NoError(f, writeHello(&seed, hello{version: protocolVersion, clusterID: 1, fromNodeID: 2, toNodeID: 3}))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := readHello(bytes.NewReader(data)); err == nil {

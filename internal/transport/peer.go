@@ -80,12 +80,6 @@ func (p *Peer) IsCongested() bool {
 	return c != nil && c.socket.GetUnsentSize() > congestedQueueBytes
 }
 
-// IsVerified reports whether the peer is connected, and has no evidence of an old disk.
-func (p *Peer) IsVerified() bool {
-	c := p.connection.Load()
-	return c != nil && c.isVerified.Load()
-}
-
 // GetFlags returns the flags of the latest frame, or FlagUnfit while the peer is down.
 func (p *Peer) GetFlags() Flags {
 	if c := p.connection.Load(); c != nil {
@@ -97,7 +91,7 @@ func (p *Peer) GetFlags() Flags {
 func (p *Peer) buildHello() hello {
 	config := &p.transport.config
 	return hello{
-		clusterID: config.ClusterID, fromNodeID: uint64(config.NodeID), toNodeID: uint64(p.nodeID),
+		version: p.transport.getSentVersion(), clusterID: config.ClusterID, fromNodeID: uint64(config.NodeID), toNodeID: uint64(p.nodeID),
 		storeID: config.StoreID, position: config.Log.GetPosition(), seen: p.chooseSighting(),
 	}
 }
@@ -116,8 +110,7 @@ func (p *Peer) attachConnection(c *connection) bool {
 			p.transport.config.OnPeerChange(p, false)
 		}
 	}
-	// Until its first frame a peer counts as a current release. An older one ignores unknown messages.
-	c.flags.Store(uint32(flagRequired | FlagCompares))
+	c.flags.Store(uint32(flagRequired))
 	c.frameTime = p.transport.getElapsedTime()
 	c.silentSince = c.frameTime
 	p.clock.isCurrent = false

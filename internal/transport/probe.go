@@ -37,7 +37,7 @@ func (t *Transport) sendProbe(address string, probe hello) (bootID uint64, err e
 }
 
 func (t *Transport) buildProbeAnswer(probe hello) hello {
-	return hello{clusterID: t.config.ClusterID, fromNodeID: uint64(t.config.NodeID), toNodeID: probe.fromNodeID, position: t.config.Log.GetPosition()}
+	return hello{version: t.getSentVersion(), clusterID: t.config.ClusterID, fromNodeID: uint64(t.config.NodeID), toNodeID: probe.fromNodeID, position: t.config.Log.GetPosition()}
 }
 
 // ProbeOwnAddress reports whether this process is the one at the node's registered address.
@@ -55,15 +55,12 @@ func (p *Peer) checkCaller(caller hello) error {
 	if address == "" || p.registeredBootID.Load() == caller.position.BootID {
 		return nil
 	}
-	// A release without probes would replace its connection with one.
-	if p.IsSuspect() || p.GetFlags()&FlagCompares != 0 {
-		bootID, err := p.transport.sendProbe(address, p.buildHello())
-		if err != nil {
-			return fmt.Errorf("check the caller that claims to be node %d at %s: %w", p.nodeID, address, err)
-		}
-		p.registeredBootID.Store(bootID)
+	bootID, err := p.transport.sendProbe(address, p.buildHello())
+	if err != nil {
+		return fmt.Errorf("check the caller that claims to be node %d at %s: %w", p.nodeID, address, err)
 	}
-	if p.registeredBootID.Load() != caller.position.BootID {
+	p.registeredBootID.Store(bootID)
+	if bootID != caller.position.BootID {
 		return fmt.Errorf("%w: the caller claims to be node %d, but another process answers at %s; it may run on a copy of that node's data directory",
 			errIncompatible, p.nodeID, address)
 	}

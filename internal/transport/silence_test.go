@@ -27,6 +27,6 @@ func TestSilence_ExcludesAStallOfTheObserver(t *testing.T) {
 		f.stallEndTime.Store(time.Now().Add(3 * silenceTimeout).UnixNano())
 		time.Sleep(6 * silenceTimeout)
 		require.Empty(t, f.takeLosses())
-		require.True(t, f.transports[1].GetPeer(2).IsVerified())
+		require.False(t, f.transports[1].GetPeer(2).IsSuspect())
 	})
 }

@@ -44,8 +44,8 @@ type Config struct {
 	ClusterID, StoreID uint64
 	NodeID             uint32
 
-	// MayLackSteadyClocks, if not nil, reports whether peers may run format version 1, which has only wall clocks.
-	MayLackSteadyClocks func() bool
+	// GetStoredFormatVersion returns Topology.format_version.
+	GetStoredFormatVersion func() uint32
 	// ResolveAddress returns a node's peer address, or "" if the node is unknown.
 	ResolveAddress func(nodeID uint32) string
 	// HasStore reports whether a store is the current or a former one of a node.
@@ -99,7 +99,7 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 	for _, loop := range config.Loops {
 		t.WatchLoop(loop)
 	}
-	t.flags.Store(uint32(FlagCompares))
+	t.flags.Store(uint32(flagCompares))
 	if err := t.loadSightings(); err != nil {
 		return nil, err
 	}
@@ -217,7 +217,7 @@ func (t *Transport) runTicker() {
 func (t *Transport) handleTick(tick int64) {
 	t.updateClusterClock(tick)
 	t.checkLoops()
-	t.flags.Store(uint32(t.config.OnTick() | FlagCompares))
+	t.flags.Store(uint32(t.config.OnTick() | flagCompares))
 	for _, peer := range t.ListPeers() {
 		peer.renewConnection()
 		if tick%maintenanceTicks == 0 {

@@ -24,7 +24,7 @@ const (
 	KindReplicaMissing
 )
 
-// The messages for a peer that has set transport.FlagCompares.
+// The messages that detect old disks and divergence.
 const (
 	// KindCompare asks a voter to enter at least Term and describe its log. Commit is a nonce.
 	KindCompare MessageKind = 96 + iota

@@ -9,7 +9,7 @@ var absenceMutations = []mutation{
 	{
 		name:         "handshake_of_another_store",
 		replacements: []replacement{{"internal/consensus/activation.go", "g.host.GetLink(voter.NodeId).GetLiveStoreID() == voter.StoreId && ", ""}},
-		tests:        []testName{{"internal/consensus", "TestMarker_CountsNoHandshakeOfAnotherStoreInFormatVersion1"}},
+		tests:        []testName{{"internal/consensus", "TestMarker_CountsNoHandshakeOfAnotherStore"}},
 	},
 	{
 		name:         "absence_despite_unknown_boot",
@@ -70,11 +70,6 @@ var absenceMutations = []mutation{
 		name:         "marker_despite_own_absence",
 		replacements: []replacement{{"internal/consensus/activation.go", " || g.hasUnknownBoot(findAbsence(g.membership, g.id))", ""}},
 		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
-	},
-	{
-		name:         "marker_counts_handshakes_in_format_version_1",
-		replacements: []replacement{{"internal/consensus/activation.go", "case g.hasVoterWithoutComparison():", "case a.isCurrent && g.host.GetFormatVersion() < 2, g.hasVoterWithoutComparison():"}},
-		tests:        []testName{{"internal/consensus", "TestMarker_CountsHandshakesOnlyBesideAVoterWithoutComparison"}},
 	},
 	{
 		name:         "marker_without_answers",

@@ -3,11 +3,6 @@ package main
 func init() {
 	mutations = append(mutations, []mutation{
 		{
-			name:         "fence_readable_by_earlier_controller",
-			replacements: []replacement{{"internal/cluster/metadata.go", "planner.RaisePlanFormat(plan)", ""}},
-			tests:        []testName{{"internal/cluster", "TestLoadPlan_SeedsAFenceWithAFormatThatEarlierReleasesRefuse"}},
-		},
-		{
 			name:         "lost_store_erased_without_checksums",
 			replacements: []replacement{{"internal/cluster/planner/verification.go", "id != keyspace.MetadataShard &&", "id == keyspace.MetadataShard &&"}},
 			tests:        []testName{nameSimulationTest("TestRecover_KeepsALostStoreUntilItsShardsHaveReadEveryRecord")},

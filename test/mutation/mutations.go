@@ -350,16 +350,6 @@ var mutations = append([]mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestInit_GivesANodeThatRestartedBeforeItsJoinNoVoteWithoutAComparison"}},
 	},
 	{
-		name:         "concentration_before_format_version",
-		replacements: []replacement{{"internal/cluster/planner/leaders.go", ">= concentrationFormatVersion", ">= 1"}},
-		tests:        []testName{{"internal/cluster/planner", "TestPlanner_ConcentratesAnUpgradedClusterOnlyInFormatVersion2"}},
-	},
-	{
-		name:         "pinned_leaders_before_format_version",
-		replacements: []replacement{{"internal/cluster/planner/skew.go", "UsesConcentration(p.plan.Topology) && ", ""}},
-		tests:        []testName{{"internal/cluster/planner", "TestPlanner_PinsNoLeaderBeforeFormatVersion2"}},
-	},
-	{
 		name:         "slow_node_keeps_leading",
 		replacements: []replacement{{"internal/node/health/monitor.go", " || m.sampler.slowReason.Load() != nil", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestSlowNode_YieldsItsLeadershipsOnceAndRegainsThem"}},

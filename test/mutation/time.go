@@ -193,7 +193,7 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "starting_wall_clock_expires_records",
-		replacements: []replacement{{"internal/node/clock.go", "steadyClockFormatVersion = 2", "steadyClockFormatVersion = 99"}},
+		replacements: []replacement{{"internal/transport/clock.go", "estimate.isKnown && estimate.isSteady {", "estimate.isKnown {"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheWallClockOfAStartingNode")},
 	},
 	{

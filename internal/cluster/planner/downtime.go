@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/format"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -14,8 +13,6 @@ const (
 	// One outage writes the plan at most maxDowntimeWriteCount times, at least minDowntimeStep apart.
 	maxDowntimeWriteCount = 60
 	minDowntimeStep       = 5 * time.Second
-	// downtimeFormatVersion has Plan.downtimes_ms. An earlier controller would keep the entry of a node that has returned.
-	downtimeFormatVersion = 4
 )
 
 func (p *Planner) getStoredDowntime(nodeID uint32) time.Duration {
@@ -25,9 +22,6 @@ func (p *Planner) getStoredDowntime(nodeID uint32) time.Duration {
 // RecordDowntimes returns proposed with the nodes' present downtimes. If proposed is nil, it returns the current
 // plan with them, or nil if none has changed by a step. Nodes do not receive them, so the topology keeps its version.
 func (p *Planner) RecordDowntimes(proposed *adminv1.Plan, now time.Time) *adminv1.Plan {
-	if format.GetVersion(p.plan.Topology) < downtimeFormatVersion {
-		return proposed
-	}
 	step := max(minDowntimeStep, p.replacementDelay/maxDowntimeWriteCount)
 	downtimes := make(map[uint32]uint64)
 	for id, node := range p.nodes {

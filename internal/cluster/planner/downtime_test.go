@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -43,13 +42,4 @@ func TestPlanner_RestartsReplacementDelayAfterNodeHasServed(t *testing.T) {
 		m.nodes[7].isDown = false
 		m.runNewPlanner(1)
 	}
-}
-
-func TestPlanner_RecordsNoDowntimeBeforeItsFormatVersion(t *testing.T) {
-	m := newModel(t, 7, 14, 5)
-	m.plan.Topology.FormatVersion = downtimeFormatVersion - 1
-	m.nodes[7].isDown = true
-	m.runNewPlanner(11)
-	require.Less(t, format.GetVersion(m.plan.Topology), uint32(downtimeFormatVersion))
-	require.Empty(t, m.plan.DowntimesMs)
 }

@@ -8,20 +8,19 @@ import (
 // format version: see package format. Neither rises while a node is not active.
 func (p *Planner) proposeFormatVersions() (version, reserved uint32) {
 	topology := p.plan.Topology
-	version, reserved = format.GetVersion(topology), format.GetReservedVersion(topology)
 	supported, isStored := format.CurrentVersion, true
 	for _, node := range p.nodes {
 		if !node.isActive() {
-			return version, reserved
+			return topology.FormatVersion, topology.ReservedFormatVersion
 		}
 		supported = min(supported, format.GetSupportedVersion(node.status))
 		isStored = isStored && node.status.TopologyVersion == topology.Version
 	}
-	if supported > reserved {
-		return version, supported
-	}
-	if supported == reserved && isStored {
+	switch reserved := format.GetReservedVersion(topology); {
+	case supported > reserved:
+		return topology.FormatVersion, supported
+	case supported == reserved && reserved > topology.FormatVersion && isStored:
 		return reserved, reserved
 	}
-	return version, reserved
+	return topology.FormatVersion, topology.ReservedFormatVersion
 }

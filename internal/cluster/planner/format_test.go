@@ -11,14 +11,14 @@ import (
 
 func TestPlanner_RaisesFormatVersionOnlyAfterEveryNodeHasStoredReservation(t *testing.T) {
 	m := newModel(t, 5, 4, 5)
-	m.plan.Topology.FormatVersion = 0
+	m.plan.Topology.FormatVersion = 4
 	planner := m.startPlanner()
-	// runRound publishes no topology. Node 5 supports lastSupported, and the others version 2.
+	// runRound publishes no topology. Node 5 supports lastSupported, and the others version 5.
 	runRound := func(lastSupported uint32) [2]uint32 {
 		polls := m.startPolls(planner)
 		for _, poll := range polls {
 			if poll.Status != nil {
-				poll.Status.MaxFormatVersion = map[bool]uint32{true: lastSupported, false: 2}[poll.Node.Id == 5]
+				poll.Status.MaxFormatVersion = map[bool]uint32{true: lastSupported, false: 5}[poll.Node.Id == 5]
 			}
 		}
 		planner.Update(m.plan, polls, time.Time{})
@@ -27,15 +27,36 @@ func TestPlanner_RaisesFormatVersionOnlyAfterEveryNodeHasStoredReservation(t *te
 		}
 		return [2]uint32{format.GetVersion(m.plan.Topology), format.GetReservedVersion(m.plan.Topology)}
 	}
-	require.Equal(t, [2]uint32{1, 1}, runRound(0), "a node of the first release")
+	require.Equal(t, [2]uint32{4, 4}, runRound(4), "a node of the previous release")
 	m.nodes[5].isDown = true
-	require.Equal(t, [2]uint32{1, 1}, runRound(2), "a node is down")
+	require.Equal(t, [2]uint32{4, 4}, runRound(5), "a node is down")
 	m.nodes[5].isDown = false
-	require.Equal(t, [2]uint32{1, 2}, runRound(2))
+	require.Equal(t, [2]uint32{4, 5}, runRound(5))
 	for _, node := range m.nodes {
-		require.Equal(t, [2]uint32{1, 2}, runRound(2), "a node lacks the reservation")
+		require.Equal(t, [2]uint32{4, 5}, runRound(5), "a node lacks the reservation")
 		node.topologyVersion = m.plan.Topology.Version
 	}
-	require.Equal(t, [2]uint32{1, 2}, runRound(0), "the first release stored the reservation without a mark")
-	require.Equal(t, [2]uint32{2, 2}, runRound(2))
+	require.Equal(t, [2]uint32{4, 5}, runRound(4), "the previous release stored the reservation without a mark")
+	require.Equal(t, [2]uint32{5, 5}, runRound(5))
+}
+
+// A stored version of 4 would let the earlier releases connect again.
+func TestPlanner_KeepsAnOldStoredFormatVersionUntilEveryNodeRunsThisRelease(t *testing.T) {
+	m := newModel(t, 6, 4, 5)
+	m.plan.Topology.FormatVersion = 3
+	for _, node := range m.nodes {
+		node.maxFormatVersion = format.CurrentVersion
+	}
+	m.nodes[6].isDown = true
+	planner := New(m.plan, modelReplacementDelay)
+	m.runRounds(planner, int(modelReplacementDelay/time.Second)+10)
+	require.True(t, isDead(FindNode(m.plan.Topology, 6)))
+	require.EqualValues(t, 3, m.plan.Topology.FormatVersion)
+
+	m.nodes[6].isDown, m.nodes[6].maxFormatVersion = false, format.PreviousVersion
+	require.ErrorIs(t, CheckIdentity(m.plan.Topology, 6, m.getStatus(Poll{Node: FindNode(m.plan.Topology, 6)})), format.ErrOlderRelease)
+
+	m.nodes[6].maxFormatVersion = format.CurrentVersion
+	m.runRounds(planner, 30)
+	require.Equal(t, format.CurrentVersion, m.plan.Topology.FormatVersion)
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
-	"github.com/dorellpay/onelog/internal/format"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // The policy that concentrates and spreads a copyset's leaders (journal/leader-placement.md).
@@ -38,15 +36,7 @@ const (
 	busyMachineUtilization = 0.6
 	trialShare             = 1.2
 	trialDelayFactor       = 8
-
-	// concentrationFormatVersion has Placement.is_concentrated and Plan.saturation_rates.
-	concentrationFormatVersion = 2
 )
-
-// UsesConcentration reports whether the topology's format version allows concentrated copysets.
-func UsesConcentration(topology *nodev1.Topology) bool {
-	return format.GetVersion(topology) >= concentrationFormatVersion
-}
 
 type copysetState struct {
 	placement.Copyset
@@ -145,9 +135,6 @@ func (p *Planner) fitsOneNode(nodeIDs []uint32, capacityShare float64) bool {
 // proposeArrangements returns the copysets whose IsConcentrated should change, with
 // the new value, and the plan's saturation rates after that change.
 func (p *Planner) proposeArrangements(now time.Time) (changed []placement.Copyset, saturationRates map[uint32]uint64) {
-	if !UsesConcentration(p.plan.Topology) {
-		return nil, nil
-	}
 	saturationRates = make(map[uint32]uint64)
 	newRates := make(map[uint32]uint64)
 	for _, state := range p.copysets {

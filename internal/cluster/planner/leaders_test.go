@@ -230,16 +230,6 @@ func TestPlanner_DoublesTheConcentrationDelayAfterEachReversal(t *testing.T) {
 	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{}, time.Hour))
 }
 
-func TestPlanner_ConcentratesAnUpgradedClusterOnlyInFormatVersion2(t *testing.T) {
-	m, _ := newSpreadModel(t)
-	m.plan.SaturationRates, m.plan.Topology.FormatVersion = nil, 1
-	planner, load := New(m.plan, modelReplacementDelay), modelLoad{worker: 0.5, requestRate: 30_000}
-	require.Equal(t, time.Minute, m.measureConcentrationDelay(planner, load, time.Minute))
-	m.plan = m.plan.CloneVT()
-	m.plan.Topology.FormatVersion = 2
-	require.LessOrEqual(t, m.measureConcentrationDelay(planner, load, time.Minute), minConcentrationDelay)
-}
-
 func TestPlanner_SpreadsDuringMovesAndKeepsThatArrangement(t *testing.T) {
 	m, planner := newLoadedModel(t, 5)
 	m.holdsSnapshots = true

@@ -219,7 +219,7 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 		return nil
 	}
 	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
-	status.MaxFormatVersion, status.Load = m.plan.Topology.FormatVersion, node.load
+	status.MaxFormatVersion, status.ProtectsLostStores, status.Load = m.plan.Topology.FormatVersion, true, node.load
 	status.MaxFormatVersion = max(status.MaxFormatVersion, node.maxFormatVersion)
 	status.Ready = node.state == nodev1.NodeStatus_STATE_ACTIVE && !node.isCatchingUp
 	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
@@ -328,7 +328,7 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 	default:
 		replicaCount := len(m.plan.Topology.Shards[id].NodeIds)
 		switch {
-		case member.Learner || next.CanDropVoter(replicaCount) || max(m.plan.Topology.FormatVersion, node.maxFormatVersion) < placeholderFormatVersion:
+		case member.Learner || next.CanDropVoter(replicaCount):
 			next.Members = slices.DeleteFunc(next.Members, func(other *nodev1.Member) bool { return other.ReplicaId == member.ReplicaId })
 		case member.IsPlaceholder():
 			return false

@@ -86,16 +86,6 @@ func TestPlanner_DrainsAMetadataNodeWhileAnotherIsDead(t *testing.T) {
 	require.False(t, slices.Contains(m.plan.Topology.Shards[0].NodeIds, 4))
 }
 
-// With four replicas, even the first removal needs a placeholder.
-func TestPlanner_RebuildsAVoterUnderALeaderWithoutPlaceholders(t *testing.T) {
-	m := newModel(t, 4, 1, 4)
-	m.plan.Topology.FormatVersion = 1
-	planner, nodeIDs := m.startPlanner(), m.plan.Topology.Shards[1].NodeIds
-	m.nodes[nodeIDs[1]].maxFormatVersion = placeholderFormatVersion
-	m.wipeNode(nodeIDs[2])
-	m.runUntilConverged(planner, 10)
-}
-
 func TestPlanner_MovesALeadershipOnlyToAVoterThatReachesTheLearner(t *testing.T) {
 	m := newModel(t, 5, 1, 5)
 	planner := m.startPlanner()

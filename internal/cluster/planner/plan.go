@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
-	"github.com/dorellpay/onelog/internal/format"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -37,10 +36,8 @@ func Retarget(plan *adminv1.Plan) {
 func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	descriptors, hasChanged, needsRetarget := p.proposeNodes(now)
 	formatVersion, reservedVersion := p.proposeFormatVersions()
-	hasChanged = hasChanged || formatVersion > format.GetVersion(p.plan.Topology) || reservedVersion > format.GetReservedVersion(p.plan.Topology)
+	hasChanged = hasChanged || formatVersion != p.plan.Topology.FormatVersion || reservedVersion != p.plan.Topology.ReservedFormatVersion
 	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
-	planFormatVersion := p.proposePlanFormat()
-	hasChanged = hasChanged || planFormatVersion != p.plan.FormatVersion
 	unsurveyed, fencedIDs := p.proposeUnsurveyedStores()
 	hasChanged = hasChanged || !unsurveyed.EqualVT(p.plan.Topology.Unsurveyed)
 	var finished []uint32
@@ -64,7 +61,6 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	}
 	p.nextPublishTime = now.Add(publishDelayPerNode * time.Duration(len(descriptors)))
 	plan := p.plan.CloneVT()
-	plan.FormatVersion = planFormatVersion
 	plan.Topology.Version++
 	plan.Topology.Nodes, plan.Topology.Unsurveyed = descriptors, unsurveyed
 	AddLostStores(plan.Topology, fencedIDs)
@@ -86,7 +82,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 		plan.Topology.Shards[id] = plan.Targets[id]
 		delete(plan.Targets, id)
 	}
-	if UsesConcentration(plan.Topology) && len(finished)+len(rearranged) > 0 {
+	if len(finished)+len(rearranged) > 0 {
 		plan.Topology.Shards, plan.SaturationRates = placement.ArrangeLeaders(plan.Topology, rearranged), saturationRates
 	}
 	if needsRetarget {

@@ -82,16 +82,6 @@ func TestPlanner_RebuildsOneWipedNodeWhileTheOtherIsDown(t *testing.T) {
 	}
 }
 
-// Such a leader would drop the second voter, which model.checkRemoval detects.
-func TestPlanner_RebuildsOneVoterAtATimeUnderLeadersWithoutPlaceholders(t *testing.T) {
-	m := newModel(t, 5, 10, 5)
-	m.plan.Topology.FormatVersion = 1
-	planner := m.startPlanner()
-	m.wipeNode(1)
-	m.wipeNode(2)
-	m.runUntilConverged(planner, 10)
-}
-
 func TestPlanner_BoundsLearnersPerNode(t *testing.T) {
 	m := newModel(t, 5, 100, 5)
 	planner := m.startPlanner()
@@ -240,16 +230,6 @@ func TestPlanner_PromotesNoLearnerBeforeTheRevocation(t *testing.T) {
 	require.Zero(t, m.actionCounts[Promote])
 	m.runRound(planner, 20)
 	require.Equal(t, len(m.shards), m.actionCounts[Promote])
-}
-
-// A peer of an earlier release forgets the position of a former store.
-func TestPlanner_ListsNoFormerStoreBeforeFormatVersion3(t *testing.T) {
-	m := newModel(t, 5, 4, 5)
-	m.plan.Topology.FormatVersion = formerStoreFormatVersion - 1
-	planner := m.startPlanner()
-	m.wipeNode(1)
-	m.runUntilConverged(planner, 2*fullPollRounds)
-	require.Empty(t, FindNode(m.plan.Topology, 1).FormerStoreIds)
 }
 
 func TestPlanner_ReplacesDeadNodeAfterDelayAndUsesItAgain(t *testing.T) {

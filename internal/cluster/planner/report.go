@@ -109,7 +109,7 @@ func IsServing(descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) boo
 }
 
 // CheckIdentity returns an error if status comes from another cluster, another
-// node, or a release that lacks the cluster's format version. Nothing may be sent to such a node.
+// node, or a release that cannot run in the cluster. Nothing may be sent to such a node.
 func CheckIdentity(topology *nodev1.Topology, nodeID uint32, status *nodev1.NodeStatus) error {
 	if status.ClusterName != topology.ClusterName || status.ClusterId != 0 && status.ClusterId != topology.ClusterId {
 		return fmt.Errorf("address belongs to cluster %q (ID %d), expected %q (ID %d)",
@@ -120,6 +120,9 @@ func CheckIdentity(topology *nodev1.Topology, nodeID uint32, status *nodev1.Node
 	}
 	if id := status.GetNode().GetId(); id != 0 && id != nodeID {
 		return fmt.Errorf("address belongs to node %d, expected node %d", id, nodeID)
+	}
+	if err := format.CheckRelease(status, topology.FormatVersion); err != nil {
+		return err
 	}
 	if supported := format.GetSupportedVersion(status); supported < format.GetVersion(topology) {
 		return fmt.Errorf("the node's release supports format version %d, but the cluster has format version %d; upgrade the node", supported, format.GetVersion(topology))

@@ -5,17 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // missingRounds is how long a running store must lack a voter's replica before
 // that voter counts as gone.
 const missingRounds = 5
-
-// placeholderFormatVersion identifies the first release whose leaders leave
-// placeholders. Earlier releases can read them.
-const placeholderFormatVersion = 2
 
 type shardState struct {
 	report ShardReport
@@ -113,31 +108,8 @@ func (p *Planner) hasVoters(shard *shardState, nodeIDs []uint32) bool {
 // keepsQuorum reports whether the shard's quorum is still a majority of its
 // placement once its leader has removed a member.
 func (p *Planner) keepsQuorum(id uint32, removed *nodev1.Member) bool {
-	shard := &p.shards[id]
-	if removed.Learner || shard.membership.CanDropVoter(len(p.plan.Topology.Shards[id].NodeIds)) {
-		return true
-	}
-	// The leader must leave a placeholder. That takes a release that has them.
-	return !removed.IsPlaceholder() && format.GetSupportedVersion(p.nodes[shard.leaderID].status) >= placeholderFormatVersion
-}
-
-// findPlaceholderLeader returns a voter's node that can remove a gone voter, if the leader's release
-// cannot, or else 0. The removal follows before the preferred leader takes over again.
-func (p *Planner) findPlaceholderLeader(shard *shardState) uint32 {
-	members := shard.membership.GetMembers()
-	hasPlaceholders := func(nodeID uint32) bool {
-		return format.GetSupportedVersion(p.nodes[nodeID].status) >= placeholderFormatVersion
-	}
-	if hasPlaceholders(shard.leaderID) || slices.ContainsFunc(members, (*nodev1.Member).GetLearner) ||
-		!slices.ContainsFunc(members, func(member *nodev1.Member) bool { return !member.IsPlaceholder() && p.isGone(shard, member) }) {
-		return 0
-	}
-	for offset := range members {
-		if voter := members[(offset+shard.failureCount)%len(members)]; !p.isGone(shard, voter) && p.nodes[voter.NodeId].isActive() && hasPlaceholders(voter.NodeId) {
-			return voter.NodeId
-		}
-	}
-	return 0
+	// The leader leaves a placeholder for a voter that the quorum needs.
+	return removed.Learner || !removed.IsPlaceholder() || p.shards[id].membership.CanDropVoter(len(p.plan.Topology.Shards[id].NodeIds))
 }
 
 // findConnectedLeader returns a voter's node that is connected to a learner, if the leader is not, or else 0.
@@ -199,9 +171,6 @@ func (p *Planner) planShard(id uint32, learnerCounts map[uint32]int) (Action, bo
 		if (p.isGone(shard, member) || member.Learner && !isNeeded) && p.keepsQuorum(id, member) {
 			return ask(RemoveMember, member.NodeId)
 		}
-	}
-	if successorID := p.findPlaceholderLeader(shard); successorID != 0 {
-		return ask(TransferLeadership, successorID)
 	}
 	if surplusID := p.findSurplusVoter(id); surplusID == shard.leaderID {
 		remaining := p.getRemainingNodes(id)

@@ -46,7 +46,7 @@ func (p *Planner) proposeBalance(now time.Time) []*nodev1.Placement {
 	for index := range p.copysets {
 		state := &p.copysets[index]
 		nodeIDs := p.listFitNodes(state.NodeIDs)
-		isDue := UsesConcentration(p.plan.Topology) && !state.IsConcentrated && now.Sub(state.balancedAt) >= balanceInterval &&
+		isDue := !state.IsConcentrated && now.Sub(state.balancedAt) >= balanceInterval &&
 			slices.ContainsFunc(nodeIDs, func(id uint32) bool { return p.nodes[id].load.isSaturated() })
 		if isDue && placement.BalanceLoad(shards, state.ShardIDs, nodeIDs, p.sumShardRates()) {
 			state.balancedAt, hasChanged = now, true

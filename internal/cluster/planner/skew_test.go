@@ -44,11 +44,3 @@ func TestPlanner_MovesOtherShardsAwayFromAHotOneOnlyIfItSaturatesItsNode(t *test
 	}
 	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{}, time.Hour))
 }
-
-func TestPlanner_PinsNoLeaderBeforeFormatVersion2(t *testing.T) {
-	m, _ := newSpreadModel(t)
-	m.plan.Topology.FormatVersion = 1
-	plan := m.plan
-	m.runWithHotShard(New(plan, modelReplacementDelay), time.Minute, 1, true)
-	require.Same(t, plan, m.plan)
-}

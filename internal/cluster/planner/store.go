@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -14,9 +13,6 @@ import (
 
 // maxFormerStoreCount bounds NodeDescriptor.FormerStoreIds. At the bound a new store waits for its adoption.
 const maxFormerStoreCount = 8
-
-// formerStoreFormatVersion identifies the first release that obeys revocations, and keeps a position for each former store.
-const formerStoreFormatVersion = 3
 
 // hasReturned reports whether status, which may be nil, comes from a former store that may serve again.
 func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
@@ -57,8 +53,6 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 	case isUnreadableLostStore(p.plan.Topology, next, node.status):
 		// The descriptor's store ID may be the only evidence that the directory is that of a lost store.
 		return
-	case format.GetVersion(p.plan.Topology) < formerStoreFormatVersion:
-		next.StoreId = reported.StoreId
 	case !isNewStore && p.isRemovedEverywhere(next.Id, reported.StoreId):
 		// Neither a shard nor a recovery needs the returned store, so it is rejected as an old disk.
 		next.FormerStoreIds = slices.DeleteFunc(next.FormerStoreIds, func(storeID uint64) bool { return storeID == reported.StoreId })

@@ -29,7 +29,7 @@ type swapState struct {
 func (p *Planner) trackShardRates(now time.Time) {
 	s := &p.swaps
 	hasSpreadCopyset := slices.ContainsFunc(p.copysets, func(state copysetState) bool { return !state.IsConcentrated })
-	if len(p.unsettled) > 0 || len(p.plan.Targets) > 0 || len(p.copysets) < 2 || !hasSpreadCopyset || !UsesConcentration(p.plan.Topology) || p.plan.Topology.HasFixedMembers() {
+	if len(p.unsettled) > 0 || len(p.plan.Targets) > 0 || len(p.copysets) < 2 || !hasSpreadCopyset || p.plan.Topology.HasFixedMembers() {
 		s.samples = nil
 	} else if now.Sub(s.sampledAt) >= rateSampleInterval {
 		s.samples, s.sampledAt = append(s.samples, p.sumShardRates()), now

@@ -7,13 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
 const (
-	pingFormatVersion = 2
 	// reportLifetime is how long a peer's report, and the round trips to that peer, count.
 	reportLifetime = 2 * idleSampleInterval
 	// maxReportedLatency keeps the arithmetic on a peer's values from overflowing.
@@ -65,9 +63,6 @@ func sendAlone(peer *transport.Peer, message *wire.Message) {
 }
 
 func (p *pinger) sendPings(report *latencyReport) {
-	if format.GetVersion(p.LoadTopology()) < pingFormatVersion {
-		return
-	}
 	encoded := encodeReport(report)
 	for _, peer := range p.transport.ListPeers() {
 		sendAlone(peer, &wire.Message{Kind: wire.KindPing, Index: uint64(time.Since(p.startTime)), Context: encoded})

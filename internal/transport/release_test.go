@@ -1,0 +1,34 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
+)
+
+// A node at format version 4 sends the hello of every earlier release.
+func TestHello_ExcludesEarlierReleasesOnlyBelowThePreviousFormatVersion(t *testing.T) {
+	for versions, isConnectionExpected := range map[[2]uint32]bool{{1, 1}: true, {3, 5}: true, {4, 4}: true, {4, 5}: true, {1, 4}: false, {3, 4}: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			f, fabric := newFleet(), simnet.New(1)
+			defer f.stopNodes(cancel)
+			f.formatVersions = map[uint32]uint32{1: versions[0], 2: versions[1]}
+			for _, id := range []uint32{1, 2} {
+				f.startNode(ctx, t, id, fabric.Start(fmt.Sprint("host", id)))
+			}
+			for id, transport := range f.transports {
+				transport.GetPeer(3 - id)
+				transport.Start()
+			}
+			time.Sleep(time.Second)
+			require.Equal(t, isConnectionExpected, !f.transports[1].GetPeer(2).IsSuspect(), "format versions %v", versions)
+		})
+	}
+}
