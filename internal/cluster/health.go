@@ -129,7 +129,7 @@ func (s *Status) classifyShards() {
 		shard := &s.Shards[index]
 		shard.State, shard.SpareVoterCount = ShardHealthy, -shard.majoritySize
 		for _, id := range shard.intactVoterIDs {
-			if node := nodes[id]; !node.isStalled() && (!node.IsDiskFull || shard.ID == keyspace.MetadataShard) {
+			if node := nodes[id]; node.State == "active" && !node.isStalled() && (!node.IsDiskFull || shard.ID == keyspace.MetadataShard) {
 				shard.SpareVoterCount++
 			}
 		}

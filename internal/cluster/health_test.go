@@ -29,6 +29,15 @@ func TestHealth_HeadlineNamesWritesFaultAndMargin(t *testing.T) {
 			SeverityDegraded, "Writes work, but node 3 (n3:1) is down; the cluster survives no more node failures.",
 		},
 		{
+			func(s statuses) { s[3].State = nodev1.NodeStatus_STATE_STOPPING },
+			SeverityDegraded, "Writes work, but node 3 (n3:1) is stopping; the cluster survives no more node failures.",
+		},
+		{
+			func(s statuses) { delete(s, 3); s[1].Replicas[2].IsLeader = false },
+			SeverityCritical, "Writes are refused on 1 of 2 shards: no leader is elected on 1 shard, and node 3 (n3:1) is down; " +
+				"the other shards survive no more node failures.",
+		},
+		{
 			func(s statuses) { s[2].ReserveBytes = 1 },
 			SeverityDegraded, "Writes work, but node 2 (n2:1) has a full disk; the cluster survives no more node failures.",
 		},

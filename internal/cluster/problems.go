@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
@@ -19,6 +17,7 @@ func (s *Status) listProblems() []Problem {
 	problems := slices.Concat(
 		describeReplicas(s.DivergedReplicas, "replicas have diverged", ""),
 		s.listClockProblems(),
+		s.listElectionProblems(),
 		s.listNodeProblems(),
 		describeReplicas(s.WaitingReplicas, "replicas wait for more voters or for trust-disks",
 			`Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`),
@@ -61,139 +60,30 @@ func (s *Status) listClockProblems() []Problem {
 		Advice: `If the wall clocks are right, run "onelog accept-clock". Otherwise correct them first. Until then, records can expire late.`}}
 }
 
-// problemKind classifies NodeStatus.Problem.
-type problemKind int
-
-const (
-	kindNone problemKind = iota
-	kindDown
-	kindDiskFull
-	kindNoClusterTime
-	kindNoMajority
-	kindNotServing
-	kindOther
-)
-
-func (n NodeStatus) getProblemKind() problemKind {
-	switch {
-	case n.isDown():
-		return kindDown
-	case n.IsDiskFull:
-		return kindDiskFull
-	case n.LacksClusterTime:
-		return kindNoClusterTime
-	case n.State != "active":
-		return kindNotServing
-	case n.isStalled() && n.PlacedCount > 0 && n.minorityCount == n.PlacedCount:
-		return kindNoMajority
-	case n.isStalled():
-		return kindNotServing
-	case n.Problem != "":
-		return kindOther
-	default:
-		return kindNone
+// listElectionProblems covers the leaderless data shards that no fault of a node or a replica explains. Without
+// it, the headline would blame an unrelated node.
+func (s *Status) listElectionProblems() []Problem {
+	isFaulty, isExplained := map[uint32]bool{}, map[uint32]bool{keyspace.MetadataShard: true}
+	for _, node := range s.Nodes {
+		isFaulty[node.ID] = node.getProblemKind() != kindNone
 	}
-}
-
-// nodeFault describes a kind of problem that single nodes have.
-type nodeFault struct {
-	// getDetail returns "" for a node without the fault.
-	getDetail func(NodeStatus) string
-	// singular and plural follow the names of the nodes.
-	singular, plural, advice string
-	// isHarmless is set if the fault itself costs no replica, even on a node that has some.
-	isHarmless bool
-}
-
-func listNodeFaults() []nodeFault {
-	describeProblemOf := func(kind problemKind) func(NodeStatus) string {
-		return func(node NodeStatus) string {
-			if node.getProblemKind() != kind {
-				return ""
-			}
-			return node.describeProblem()
+	for _, replica := range slices.Concat(s.WaitingReplicas, s.ReplacedVoters, s.DivergedReplicas, s.DamagedReplicas) {
+		isExplained[replica.ShardID] = true
+	}
+	var shardIDs []uint32
+	for _, shard := range s.Shards {
+		if shard.State != ShardLeaderless || isExplained[shard.ID] {
+			continue
+		}
+		if len(slices.DeleteFunc(slices.Clone(shard.Voters), func(id uint32) bool { return isFaulty[id] })) >= shard.majoritySize {
+			shardIDs = append(shardIDs, shard.ID)
 		}
 	}
-	return []nodeFault{{
-		getDetail: describeProblemOf(kindDown), singular: "is down", plural: "are down",
-		advice: "Start these nodes, or restore the network to them.",
-	}, {
-		getDetail: describeProblemOf(kindDiskFull), singular: "has a full disk", plural: "have full disks",
-	}, {
-		getDetail: describeProblemOf(kindNoClusterTime), singular: "does not know cluster time", plural: "do not know cluster time",
-	}, {
-		getDetail: describeProblemOf(kindNotServing), singular: "cannot serve", plural: "cannot serve",
-	}, {
-		getDetail: describeProblemOf(kindOther), singular: "reports a problem", plural: "report problems",
-	}, {
-		getDetail: describeProblemOf(kindNoMajority), singular: "waits for other nodes", plural: "wait for other nodes", isHarmless: true,
-	}, {
-		getDetail: describeSlowness, singular: "is slow", plural: "are slow", isHarmless: true,
-	}, {
-		getDetail: describeWallClock, singular: "has a wrong wall clock", plural: "have wrong wall clocks", isHarmless: true,
-	}, {
-		getDetail: describePinning, singular: "cannot truncate its log", plural: "cannot truncate their logs", isHarmless: true,
-	}}
-}
-
-func (s *Status) listNodeProblems() (problems []Problem) {
-	for _, fault := range listNodeFaults() {
-		problem := Problem{Severity: SeverityWarning, Advice: fault.advice}
-		var nodes []NodeStatus
-		for _, node := range s.Nodes {
-			detail := fault.getDetail(node)
-			if detail == "" {
-				continue
-			}
-			nodes, problem.Details = append(nodes, node), append(problem.Details, detail)
-			if !fault.isHarmless && node.isNeeded() {
-				problem.Severity = SeverityDegraded
-			}
-		}
-		if len(nodes) > 0 {
-			problem.Summary = describeNodes(nodes, fault.singular, fault.plural)
-			problems = append(problems, problem)
-		}
+	problems := describeShards(SeverityDegraded, shardIDs, "no leader is elected on %s")
+	for index := range problems {
+		problems[index].Advice = "A majority of their nodes runs. If this lasts, restore the links between the peer addresses of those nodes."
 	}
 	return problems
-}
-
-// isNeeded reports whether a fault of the node makes the cluster unhealthy.
-func (n NodeStatus) isNeeded() bool {
-	return n.PlacedCount > 0 || n.ReplicaCount > 0 || n.IsDiskFull || n.hasUnrecordedLocation
-}
-
-func (n NodeStatus) describeProblem() string {
-	if n.Problem == "" {
-		return fmt.Sprintf("Node %d is %s", n.ID, n.State)
-	}
-	return fmt.Sprintf("Node %d (%s): %s", n.ID, n.State, n.Problem)
-}
-
-func describeSlowness(node NodeStatus) string {
-	if node.SlowReason == "" {
-		return ""
-	}
-	return fmt.Sprintf("Node %d is slow and yields its leaderships: %s", node.ID, node.SlowReason)
-}
-
-func describeWallClock(node NodeStatus) string {
-	if node.AwaitsAcceptClock || clock.IsAgreement(node.WallClockAheadMs, 0) {
-		return ""
-	}
-	return fmt.Sprintf(`Node %d: its wall clock differs from cluster time by %s; correct it, or run "onelog accept-clock"`,
-		node.ID, node.getWallClockAhead())
-}
-
-func (n NodeStatus) getWallClockAhead() time.Duration {
-	return (time.Duration(n.WallClockAheadMs) * time.Millisecond).Round(time.Second)
-}
-
-func describePinning(node NodeStatus) string {
-	if len(node.PinningShards) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("Node %d: log pinned by shards %s", node.ID, FormatIDs(node.PinningShards))
 }
 
 // describeReplicas returns no problem for no replicas.

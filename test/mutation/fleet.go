@@ -54,6 +54,16 @@ func init() {
 			tests:        []testName{nameSimulationTest("TestHealth_FailsWhileAReconnectedVoterLags/log")},
 		},
 		{
+			name:         "full_disks_count_as_writable",
+			replacements: []replacement{{"internal/cluster/health.go", "s == ShardDiskFull || ", ""}},
+			tests:        []testName{nameSimulationTest("TestSampler_IsCriticalWhileWritesAreRefused/full_disks")},
+		},
+		{
+			name:         "election_counts_as_outage",
+			replacements: []replacement{{"internal/cluster/sampler.go", "if !isWaiting || ", "if !isWaiting || true || "}},
+			tests:        []testName{nameSimulationTest("TestSampler_IsNeverCriticalWhileALeaderRestarts")},
+		},
+		{
 			name:         "lagging_node_counts_as_ready",
 			replacements: []replacement{{"internal/cluster/status.go", "node.Ready = node.Ready && !replica.IsLagging", ""}},
 			tests:        []testName{nameSimulationTest("TestHealth_FailsWhileAReconnectedVoterLags/log")},
