@@ -62,7 +62,7 @@ The page has 140 KB, and 7.3 KB with gzip. It is rendered and compressed once pe
 
 Replicas finish in batches, so over the 1 s that `status` samples, their count can overstate the rate several times. Received bytes are smooth,
 but omit the fixed cost of a replica, and the size of a missing one is only estimated by the mean. The estimate takes the slower rate. In a rebuild of
-32 MiB at 1 MiB/s, the first estimate was 49 s. Its accuracy at larger sizes was not measured.
+32 MiB at 1 MiB/s, the estimate after the first replica was 49 s. Its accuracy at larger sizes was not measured.
 
 ## The MTU after a pause
 
