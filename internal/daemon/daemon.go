@@ -22,10 +22,12 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server"
 	"github.com/dorellpay/onelog/internal/server/security"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // drainTimeout is how long clients get to finish after the node has stopped.
@@ -33,7 +35,7 @@ const drainTimeout = 2 * time.Second
 
 // Config configures one node process.
 type Config struct {
-	// Node's ProcessID, Dial and Registry are set by Run, and so are its advertised addresses
+	// Node's ProcessID, Dial, SendCall and Registry are set by Run, and so are its advertised addresses
 	// where they are empty. All listeners use its Network.
 	Node node.Config
 	// Cluster's Node, Dial, Logger and Registry are set by Run.
@@ -63,6 +65,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := cmp.Or(config.divideDescriptors(), config.fillDefaults()); err != nil {
 		return err
 	}
+	// The server needs the node, which sends no call before it runs.
+	var api *server.Server
+	config.Node.SendCall = func(ctx context.Context, class request.Class, shard uint32, message *onelogv1.Request, done func(*onelogv1.Response)) {
+		api.SendCall(ctx, class, shard, message, done)
+	}
 	local, err := node.New(config.Node)
 	if err != nil {
 		return err
@@ -83,7 +90,13 @@ func Run(ctx context.Context, config Config) error {
 	if config.OnNodeCreated != nil {
 		config.OnNodeCreated(local)
 	}
-	return serveNode(ctx, config, local, listeners[0], listeners[1])
+	api = server.New(server.Config{
+		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: config.Node.Logger, Registry: config.Registry,
+		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
+		MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
+	})
+	defer api.Close()
+	return serveNode(ctx, config, local, api, listeners[0], listeners[1])
 }
 
 func (c *Config) fillDefaults() error {
@@ -139,15 +152,9 @@ type routingNode struct{ *node.Node }
 
 func (n routingNode) LoadTopology() *nodev1.Topology { return n.LoadRoutingTopology() }
 
-func serveNode(ctx context.Context, config Config, local *node.Node, clientListener, httpListener net.Listener) error {
+func serveNode(ctx context.Context, config Config, local *node.Node, api *server.Server, clientListener, httpListener net.Listener) error {
 	logger := config.Node.Logger
 	group, ctx := errgroup.WithContext(ctx)
-	api := server.New(server.Config{
-		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: logger, Registry: config.Registry,
-		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
-		MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
-	})
-	defer api.Close()
 	clientListener, httpListener = api.WrapListener(clientListener), api.WrapListener(httpListener)
 	var tlsConfig *tls.Config
 	if config.Credentials != nil {

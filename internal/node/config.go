@@ -75,6 +75,8 @@ type Config struct {
 	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
 	MaxOpenTableCount int
 
+	// SendCall delivers the calls of this node's shards to other shards.
+	SendCall CallSender
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.
 	// Only fault tests set it.
 	HoldFlush func(shard uint32) bool

@@ -17,6 +17,8 @@ const (
 	maxAdmittedCount = shard.SharedTaskCount * 3 / 2
 	// metadataReserve of them are for the metadata group, so that repair goes on under overload.
 	metadataReserve = 64
+	// shardClassDivisor is the ratio of a worker's limits for clients to those for each other class, which has its own.
+	shardClassDivisor = 4
 	// maxScanCount bounds a node's scans in progress, each of which pins tables.
 	maxScanCount = 1024
 	// taskOverhead approximates the memory of a request beside its keys and values.
@@ -29,6 +31,7 @@ type Sink = shard.Sink
 // Call is a validated request for a shard. The request must not change before the reply.
 type Call struct {
 	Shard   uint32
+	Class   request.Class
 	Request *onelogv1.Request
 	Sink    Sink
 	// Account, unless nil, is charged for results beyond ReservedSize until Reply
@@ -65,7 +68,7 @@ func (n *Node) Submit(calls []Call) {
 		task := &tasks[index]
 		task.Initialize(call.Shard, s.shardCount, call.Request)
 		task.SetAccount(call.Account, call.ReservedSize)
-		task.Shard, task.Sink, task.Size = call.Shard, call.Sink, taskOverhead
+		task.Shard, task.Class, task.Sink, task.Size = call.Shard, call.Class, call.Sink, taskOverhead
 		task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad
 		for _, operation := range call.Request.Operations {
 			task.Size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
@@ -88,6 +91,11 @@ func (n *Node) Submit(calls []Call) {
 	}
 }
 
+// taskLoad is the number of a worker's tasks of one class, and the sum of their sizes.
+type taskLoad struct{ count, size int }
+
+func (l *taskLoad) addTasks(count, size int) { l.count, l.size = l.count+count, l.size+size }
+
 type refusedTask struct {
 	task   *shard.Task
 	reason onelogv1.RefusalReason
@@ -104,8 +112,11 @@ func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 		countLimit, byteLimit := maxAdmittedCount-metadataReserve, w.queueLimit
 		if task.Shard == keyspace.MetadataShard {
 			countLimit, byteLimit = maxAdmittedCount, 2*w.queueLimit
+		} else if task.Class != request.ClassClient {
+			countLimit, byteLimit = maxAdmittedCount/shardClassDivisor, w.queueLimit/shardClassDivisor
 		}
-		if w.closed || w.admittedCount >= countLimit || w.admittedBytes >= byteLimit {
+		load := &w.admitted[task.Class]
+		if w.closed || load.count >= countLimit || load.size >= byteLimit {
 			refused = append(refused, refusedTask{task, request.ReasonWorkerLimit})
 			continue
 		}
@@ -113,8 +124,7 @@ func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 			refused = append(refused, refusedTask{task, request.ReasonScanLimit})
 			continue
 		}
-		w.admittedCount++
-		w.admittedBytes += task.Size
+		load.addTasks(1, task.Size)
 		w.inbox.tasks = append(w.inbox.tasks, task)
 	}
 	w.mutex.Unlock()

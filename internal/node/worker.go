@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/node/health"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -72,10 +73,11 @@ type worker struct {
 	// stopped is closed when the worker's goroutine has ended.
 	stopped chan struct{}
 
-	mutex                                    sync.Mutex
-	inbox                                    inbox
-	admittedCount, admittedBytes, frameBytes int
-	closed                                   bool
+	mutex      sync.Mutex
+	inbox      inbox
+	admitted   [request.ClassCount]taskLoad
+	frameBytes int
+	closed     bool
 
 	// The remaining fields belong to the worker's goroutine.
 
@@ -103,6 +105,7 @@ type worker struct {
 	submittedCount int
 	replies        []reply
 	fetches        []readItem
+	callBudgets    [request.ClassCount]callBudget
 	flusher        flusher
 	reclaimer      reclaimer
 	loader         loader
@@ -397,18 +400,20 @@ func (w *worker) deliverReplies() {
 	if len(w.replies) == 0 {
 		return
 	}
-	size, servedCount := 0, uint64(0)
+	var released [request.ClassCount]taskLoad
+	var servedCount uint64
 	for _, finished := range w.replies {
 		servedCount += countIf(finished.response.Error == nil)
-		size += finished.task.Size
+		released[finished.task.Class].addTasks(1, finished.task.Size)
 		finished.response.Id = finished.task.Request.Id
 		finished.task.Sink.Reply(finished.response)
 		finished.task.ReleaseMemory()
 	}
 	w.health.ServedCount.Add(servedCount)
 	w.mutex.Lock()
-	w.admittedCount -= len(w.replies)
-	w.admittedBytes -= size
+	for class, load := range released {
+		w.admitted[class].addTasks(-load.count, -load.size)
+	}
 	w.mutex.Unlock()
 	clear(w.replies)
 	w.replies = w.replies[:0]

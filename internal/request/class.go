@@ -1,5 +1,10 @@
 package request
 
+import (
+	"fmt"
+	"slices"
+)
+
 // Class tells who has sent a request, and so which limits may refuse it. Only a node can send another than ClassClient.
 type Class uint8
 
@@ -14,4 +19,15 @@ const (
 	ClassCount
 )
 
-func (c Class) String() string { return [ClassCount]string{"client", "participant", "internal"}[c] }
+var classNames = [ClassCount]string{"client", "participant", "internal"}
+
+func (c Class) String() string { return classNames[c] }
+
+// ParseClass is the inverse of Class.String.
+func ParseClass(name string) (Class, error) {
+	index := slices.Index(classNames[:], name)
+	if index < 0 {
+		return 0, fmt.Errorf("class is %.40q, expected one of %q", name, classNames)
+	}
+	return Class(index), nil
+}

@@ -42,6 +42,8 @@ type Config struct {
 	// AllowsForwarding asks nodes to forward every request instead of naming the
 	// leader. It costs a hop, so only the benchmark of forwarding sets it.
 	AllowsForwarding bool
+	// IgnoresOverload turns off the limit of lasting overload, for requests that another node has already admitted.
+	IgnoresOverload bool
 	// MaxOutstandingBytes bounds the memory of unanswered requests: see shard.isFull.
 	// 0 means DefaultMaxOutstandingBytes.
 	MaxOutstandingBytes int64

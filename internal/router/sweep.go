@@ -107,8 +107,10 @@ func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive, isReplay
 	if resumption != nil {
 		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(s.callCount/sweepsPerCycle, minSweptCount), now, ended)
 	}
-	s.readLimiter.publishLimit(now)
-	s.writeLimiter.publishLimit(now)
+	if !s.router.config.IgnoresOverload {
+		s.readLimiter.publishLimit(now)
+		s.writeLimiter.publishLimit(now)
+	}
 	if s.head == nil {
 		s.throttledRefusal = nil
 	}

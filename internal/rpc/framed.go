@@ -11,6 +11,7 @@ import (
 	"net"
 	"strings"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -34,10 +35,14 @@ const (
 type Preamble struct {
 	ClusterID uint64
 	Caller    Process
+	Class     request.Class
 }
 
 func (p Preamble) encodePreamble() []byte {
 	caller := strings.TrimSpace(p.Caller.ID + " " + p.Caller.RegisteredAddress)
+	if p.Class != request.ClassClient {
+		caller += " " + p.Class.String()
+	}
 	encoded := binary.LittleEndian.AppendUint64(append([]byte(FramedMagic), framedVersion), p.ClusterID)
 	return append(binary.LittleEndian.AppendUint16(encoded, uint16(len(caller))), caller...)
 }
@@ -59,7 +64,12 @@ func ReadPreamble(reader io.Reader) (p Preamble, err error) {
 	caller := make([]byte, size)
 	_, err = io.ReadFull(reader, caller)
 	p.ClusterID = binary.LittleEndian.Uint64(fields[1:])
-	p.Caller.ID, p.Caller.RegisteredAddress, _ = strings.Cut(string(caller), " ")
+	var remainder, className string
+	p.Caller.ID, remainder, _ = strings.Cut(string(caller), " ")
+	p.Caller.RegisteredAddress, className, _ = strings.Cut(remainder, " ")
+	if err == nil && className != "" {
+		p.Class, err = request.ParseClass(className)
+	}
 	return p, err
 }
 
@@ -99,7 +109,7 @@ func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID 
 		config.NextProtos = []string{"h2"}
 		connection = tls.Client(connection, config)
 	}
-	_, err = connection.Write(Preamble{clusterID, d.Caller}.encodePreamble())
+	_, err = connection.Write(Preamble{clusterID, d.Caller, d.Class}.encodePreamble())
 	return &framedStream{connection: connection, reader: bufio.NewReader(connection), onProgress: d.OnProgress}, err
 }
 

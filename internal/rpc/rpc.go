@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/request"
 )
 
 const (
@@ -44,6 +45,8 @@ type Dialer struct {
 	TLS *tls.Config
 	// Caller is the node process that dials, and empty for any other caller.
 	Caller Process
+	// Class is that of the requests on a framed stream. Any other than request.ClassClient needs a Caller.
+	Class request.Class
 	// OnProgress, if set, runs within Recv of a framed stream whenever a part of a frame has arrived.
 	OnProgress func()
 }

@@ -83,7 +83,8 @@ func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, pr
 		return err
 	}
 	_ = secured.SetDeadline(time.Time{})
-	socket.Start(s.newFramedConnection(socket, secured.LocalAddr().(connectionAddress).connection.selectAccounts(principal, preamble.Caller), principal))
+	charged := secured.LocalAddr().(connectionAddress).connection.selectAccounts(principal, preamble.Caller, preamble.Class)
+	socket.Start(s.newFramedConnection(socket, charged, principal))
 	return nil
 }
 

@@ -59,7 +59,7 @@ func (e *exchange) getDeadline() time.Duration {
 
 // checkTimeout refuses a request whose timeout_ms has passed. A unaryCall reports its timeout itself.
 func (e *exchange) checkTimeout(now time.Duration) *onelogv1.Error {
-	if e.message.TimeoutMs == 0 || now < e.getDeadline() {
+	if e.message.TimeoutMs == 0 || now < e.getDeadline() || e.batch.connection.class == request.ClassInternal {
 		return nil
 	}
 	e.batch.server.config.Node.CountRefusal(request.ReasonAbandoned)
@@ -70,7 +70,7 @@ func (e *exchange) checkTimeout(now time.Duration) *onelogv1.Error {
 func (e *exchange) prepareLocalCall(now time.Duration) node.Call {
 	e.isLocal = true
 	call := node.Call{
-		Shard: e.shard, Request: e.message, Sink: e, Account: e.account, ReservedSize: e.size,
+		Shard: e.shard, Class: e.batch.connection.class, Request: e.message, Sink: e, Account: e.account, ReservedSize: e.size,
 		Context: e.batch.ctx, ClientLoad: e.batch.clientLoad,
 	}
 	if deadline := e.getDeadline(); deadline != 0 {
@@ -190,12 +190,13 @@ func (e *exchange) forwardRequest(now time.Duration) {
 		// The copy frees the whole message that the response has arrived in.
 		e.Reply(forwarded.CloneVT())
 	}
+	classRouter := e.batch.view.routers[e.batch.connection.class]
 	if e.batch.unary == nil {
-		e.batch.view.router.Submit(ctx, e.message, done)
+		classRouter.Submit(ctx, e.message, done)
 		return
 	}
 	// Do ends with ctx, and Submit only at the router's next sweep.
-	done(e.batch.view.router.Do(ctx, e.message))
+	done(classRouter.Do(ctx, e.message))
 }
 
 func (e *exchange) finishExchange(response *onelogv1.Response) {

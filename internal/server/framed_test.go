@@ -131,6 +131,7 @@ func TestFramed_RefusesAPreambleWithItsReason(t *testing.T) {
 		`protocol is "\x89PNG`:                   "\x89PNG" + preamble[4:],
 		`belongs to cluster 7, expected "8"`:     preamble[:8] + "\x08" + preamble[9:],
 		`caller has 513 bytes, the limit is 512`: preamble[:16] + "\x01\x02",
+		`class is "c", expected one of`:          preamble[:16] + "\x05\x00a b c",
 	} {
 		runTest(t, func(t *testing.T, c *servertest.Cluster) {
 			client := dialRaw(t, c, input, encodePuts(1, 0))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/wakeup"
@@ -29,8 +30,9 @@ const (
 type connection struct {
 	*clientSocket
 	memory budget.Connection
-	// isFromNode is set for a stream of forwarded requests.
+	// isFromNode is set for a stream of forwarded requests, or of calls, whose class is not request.ClassClient.
 	isFromNode bool
+	class      request.Class
 }
 
 type clientSocket struct {
@@ -50,12 +52,12 @@ type connectionAddress struct {
 	connection *connection
 }
 
-// selectAccounts returns the connection of a stream of caller. A node's stream carries forwarded requests.
-func (c *connection) selectAccounts(principal *security.Principal, caller rpc.Process) *connection {
+// selectAccounts returns the connection of a stream of caller. Only a node's stream can have another class than a client's.
+func (c *connection) selectAccounts(principal *security.Principal, caller rpc.Process, class request.Class) *connection {
 	if caller.ID == "" || !principal.MayBeNode() {
 		return c
 	}
-	return &connection{clientSocket: c.clientSocket, memory: c.listener.server.forwardedPools.NewConnection(), isFromNode: true}
+	return &connection{clientSocket: c.clientSocket, memory: c.listener.server.nodePools[class].NewConnection(), isFromNode: true, class: class}
 }
 
 func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }

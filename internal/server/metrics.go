@@ -27,7 +27,7 @@ type metrics struct {
 	idleConnectionCount, stalledConnectionCount prometheus.Counter
 }
 
-func newMetrics(registry prometheus.Registerer, pools, forwardedPools budget.Pools, node Node) metrics {
+func newMetrics(registry prometheus.Registerer, pools []budget.Pools, node Node) metrics {
 	factory := promauto.With(registry)
 	responseCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "onelog_api_responses_total", Help: "Responses to reads and writes, including redirects and leader probes.",
@@ -43,12 +43,21 @@ func newMetrics(registry prometheus.Registerer, pools, forwardedPools budget.Poo
 		}
 		return result
 	}
-	for name, stage := range map[string][2]*budget.Budget{
-		"input": {pools.Input, forwardedPools.Input}, "requests": {pools.Requests, forwardedPools.Requests}, "results": {pools.Results, forwardedPools.Results},
-	} {
+	stages := map[string][]*budget.Budget{}
+	for _, set := range pools {
+		stages["input"] = append(stages["input"], set.Input)
+		stages["requests"] = append(stages["requests"], set.Requests)
+		stages["results"] = append(stages["results"], set.Results)
+	}
+	for name, stage := range stages {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "onelog_api_memory_bytes", Help: "Memory that is charged to clients.", ConstLabels: prometheus.Labels{"pool": name},
-		}, func() float64 { return float64(stage[0].GetUsage() + stage[1].GetUsage()) })
+		}, func() (usage float64) {
+			for _, pool := range stage {
+				usage += float64(pool.GetUsage())
+			}
+			return usage
+		})
 	}
 	closedCounts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "onelog_api_closed_connections_total", Help: "Connections that were closed to admit or serve other clients.",

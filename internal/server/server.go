@@ -21,6 +21,7 @@ import (
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -81,8 +82,9 @@ type Server struct {
 	pauses    *pauseMeter
 	closed    chan struct{}
 	// A request holds bytes of pools while it is forwarded, and its copy needs bytes of the leader's
-	// forwardedPools. With one set of pools, nodes that forward to each other or to themselves would deadlock.
-	pools, forwardedPools budget.Pools
+	// nodePools, which is indexed by class. With one set of pools, nodes that forward to each other or to themselves would deadlock.
+	pools     budget.Pools
+	nodePools [request.ClassCount]budget.Pools
 	// callBytes bounds the goroutines and receive windows of gRPC calls.
 	callBytes *semaphore.Weighted
 	// unaryCount counts the unary and HTTP requests in progress. Their callers can open any number
@@ -102,18 +104,21 @@ func New(config Config) *Server {
 		config.GetNodeID = func() uint32 { return 0 }
 	}
 	pools := budget.NewPools(config.MemoryBudget)
-	forwardedPools := pools.NewFraction(forwardedPoolDivisor)
+	var nodePools [request.ClassCount]budget.Pools
+	for class := range nodePools {
+		nodePools[class] = pools.NewFraction(forwardedPoolDivisor)
+	}
 	draining, startDraining := context.WithCancel(context.Background())
 	s := &Server{
 		config:           config,
-		metrics:          newMetrics(config.Registry, pools, forwardedPools, config.Node),
+		metrics:          newMetrics(config.Registry, append(nodePools[:], pools), config.Node),
 		draining:         draining,
 		startDraining:    startDraining,
 		startTime:        time.Now(),
 		pauses:           newPauseMeter(),
 		closed:           make(chan struct{}),
 		pools:            pools,
-		forwardedPools:   forwardedPools,
+		nodePools:        nodePools,
 		callBytes:        semaphore.NewWeighted(overheadBudget),
 		connections:      map[*clientSocket]*connection{},
 		connectionClosed: make(chan struct{}, 1),
@@ -124,7 +129,11 @@ func New(config Config) *Server {
 
 // GetChargedBytes returns the memory that requests hold.
 func (s *Server) GetChargedBytes() int64 {
-	return s.pools.GetUsage() + s.forwardedPools.GetUsage()
+	usage := s.pools.GetUsage()
+	for _, classPools := range s.nodePools {
+		usage += classPools.GetUsage()
+	}
+	return usage
 }
 
 // getUptime returns the monotonic time since New, which is never 0.
@@ -139,7 +148,7 @@ func (s *Server) Close() {
 	}
 	s.viewMutex.Unlock()
 	if view := s.view.Load(); view != nil {
-		view.router.Close()
+		view.closeRouters()
 	}
 	s.group.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -25,7 +26,7 @@ const (
 func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	s, ctx := k.server, stream.Context()
 	trigger := rpc.NewBatchTrigger()
-	queue := newResponseQueue(getConnection(ctx).selectAccounts(getPrincipal(ctx), getCallerProcess(ctx)), trigger)
+	queue := newResponseQueue(getConnection(ctx).selectAccounts(getPrincipal(ctx), getCallerProcess(ctx), request.ClassClient), trigger)
 	receiver := newStreamReceiver(s.newMessageReceiver(ctx, queue.requestPong), queue, getPrincipal(ctx))
 	if err := s.checkCallClusterID(ctx); err != nil {
 		return err

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -21,7 +23,8 @@ const redirectLifetime = time.Second
 // clusterView is what the server derives from one topology. Only redirectTimes and timeEpochs change.
 type clusterView struct {
 	topology *nodev1.Topology
-	router   *router.Router
+	// routers is indexed by class. That of request.ClassClient forwards.
+	routers [request.ClassCount]*router.Router
 	// getProbeKeys returns one key per data shard, indexed by shard ID.
 	getProbeKeys func() [][]byte
 	// redirectTimes holds, by shard ID, when the local node last named another leader.
@@ -55,19 +58,39 @@ func (s *Server) loadView() *clusterView {
 	}
 	view := &clusterView{topology: topology, redirectTimes: make([]atomic.Pointer[time.Time], len(topology.Shards))}
 	if previous != nil && previous.topology.ClusterId == topology.ClusterId {
-		view.router, view.getProbeKeys, view.timeEpochs = previous.router, previous.getProbeKeys, previous.timeEpochs
-		view.router.SetRouting(newRouting(topology))
+		view.routers, view.getProbeKeys, view.timeEpochs = previous.routers, previous.getProbeKeys, previous.timeEpochs
+		routing := newRouting(topology)
+		for _, classRouter := range view.routers {
+			classRouter.SetRouting(routing)
+		}
 	} else {
 		if previous != nil {
-			s.group.Go(previous.router.Close)
+			s.group.Go(previous.closeRouters)
 		}
-		// Forwarded requests stay charged to their connections, which wait before this limit refuses.
-		view.router = router.New(router.Config{Dialer: s.config.Dialer, IsForwarder: true, MaxOutstandingBytes: s.pools.Requests.GetLimit()}, newRouting(topology))
+		view.routers = s.newRouters(newRouting(topology))
 		view.timeEpochs = make([]atomic.Uint64, len(topology.Shards))
 		view.getProbeKeys = sync.OnceValue(func() [][]byte { return findProbeKeys(view.getShardCount()) })
 	}
 	s.view.Store(view)
 	return view
+}
+
+func (s *Server) newRouters(routing *onelogv1.Routing) (routers [request.ClassCount]*router.Router) {
+	for class := range request.ClassCount {
+		// Forwarded requests stay charged to their connections, and calls to their workers, whose limits come before this one.
+		config := router.Config{Dialer: s.config.Dialer, IsForwarder: true, MaxOutstandingBytes: s.pools.Requests.GetLimit()}
+		if class != request.ClassClient {
+			config.Dialer.Class, config.IgnoresOverload, config.MaxOutstandingBytes = class, true, math.MaxInt64/2
+		}
+		routers[class] = router.New(config, routing)
+	}
+	return routers
+}
+
+func (v *clusterView) closeRouters() {
+	for _, classRouter := range v.routers {
+		classRouter.Close()
+	}
 }
 
 // newRouting converts a topology. It leaves the cluster time unset.

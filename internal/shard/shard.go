@@ -37,6 +37,8 @@ type Host interface {
 	ScanRecords(s *Shard, task *Task)
 	// ComputeChecksum takes a view now, and checksums it in the background.
 	ComputeChecksum(s *Shard)
+	// Call delivers call.Request, and then calls s.ResumeCall exactly once, unless the worker stops.
+	Call(s *Shard, call *Call)
 	// Reply ends a task.
 	Reply(task *Task, response *onelogv1.Response)
 }
