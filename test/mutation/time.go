@@ -79,12 +79,12 @@ var timeMutations = []mutation{
 	{
 		name:         "ttl_ignores_missing_clocks",
 		replacements: []replacement{{"internal/clock/cluster.go", "latest += MaxDeviationMs", ""}},
-		tests:        []testName{{"internal/clock", "TestTTLStart_IsLaterWithoutReadingsFromAMajority"}},
+		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheStepOfLateVoters/without_a_later_clock")},
 	},
 	{
 		name:         "ttl_ignores_peers_of_voters",
 		replacements: []replacement{{"internal/clock/bounds.go", "latest = max(latest, peer.latest)", ""}},
-		tests:        []testName{{"internal/clock", "TestTTLStart_CoversTheClocksThatOnlyAnotherVoterMeasures"}},
+		tests:        []testName{nameSimulationTest("TestTTL_StartsAtAClockThatOnlyAnotherVoterMeasures")},
 	},
 	{
 		name:         "ttl_ignores_unaccepted_wall_clock",
