@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,6 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
@@ -21,6 +25,8 @@ type backupSummary struct {
 	SizeBytes     uint64    `json:"size_bytes"`
 	StartTime     time.Time `json:"start_time"`
 	EndTime       time.Time `json:"end_time"`
+	// IncompleteShards may lack acknowledged writes.
+	IncompleteShards []uint32 `json:"incomplete_shards,omitempty"`
 }
 
 func newBackupCommand() *cobra.Command {
@@ -28,19 +34,33 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup DIRECTORY",
 		Short: "Copy a running cluster to a new or empty directory",
 		Long: `Copy every shard from its leader, with versions, TTLs and idempotency records.
-Each shard is consistent by itself, at some moment between the start and the end of the backup.`,
+Each shard is consistent by itself, at some moment between the start and the end of the backup.
+
+With --from-survivors, a shard without a leader is copied from its most recent running replica.
+It then lacks the acknowledged writes that only the other replicas have.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)
 	check := command.Flags().Bool("check", false, "verify the checksums of an existing backup instead; needs no cluster")
+	isFromSurvivors := command.Flags().Bool("from-survivors", false, "also copy the shards without a majority, which may lack acknowledged writes")
+	getSourceOptions := addSourceFlags(command)
+	command.MarkFlagsMutuallyExclusive("check", "from-survivors")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		manifest, err := runBackup(command, flags, backup.Directory{FS: disk.NewOS(), Path: arguments[0]}, *check)
+		create := backup.Create
+		if options := getSourceOptions(); *isFromSurvivors {
+			create = func(ctx context.Context, admin *cluster.Client, directory backup.Directory, onProgress cluster.ProgressFunc) (*backup.Manifest, error) {
+				return recovery.BackUpSurvivors(ctx, admin, options, directory, onProgress)
+			}
+		} else if options != (recovery.SourceOptions{}) {
+			return errors.New("each of --accept-unidentified-backup, --discard-damaged, --recreate-empty and --backup needs --from-survivors")
+		}
+		manifest, err := runBackup(command, flags, backup.Directory{FS: disk.NewOS(), Path: arguments[0]}, *check, create)
 		if err != nil {
 			return err
 		}
 		summary := backupSummary{
 			ClusterName: manifest.ClusterName, FormatVersion: manifest.GetFormatVersion(), ShardCount: len(manifest.Shards),
-			StartTime: manifest.StartTime, EndTime: manifest.EndTime,
+			StartTime: manifest.StartTime, EndTime: manifest.EndTime, IncompleteShards: manifest.IncompleteShards,
 		}
 		for _, shard := range manifest.Shards {
 			summary.RecordCount += shard.RecordCount
@@ -49,14 +69,21 @@ Each shard is consistent by itself, at some moment between the start and the end
 		if flags.json {
 			return printJSON(command.OutOrStdout(), summary)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Complete backup of cluster %q from %s: %d shards, %d records, %s, format version %d.\n", summary.ClusterName,
-			summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes), summary.FormatVersion)
+		title, warning := "Complete backup", ""
+		if shardIDs := summary.IncompleteShards; len(shardIDs) > 0 {
+			title = "Backup"
+			warning = fmt.Sprintf("%d shards had no leader, and may lack acknowledged writes: %s\n", len(shardIDs), formatIDs(shardIDs))
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s of cluster %q from %s: %d shards, %d records, %s, format version %d.\n%s", title, summary.ClusterName,
+			summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes), summary.FormatVersion, warning)
 		return err
 	}
 	return command
 }
 
-func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Directory, check bool) (*backup.Manifest, error) {
+func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Directory, check bool,
+	create func(context.Context, *cluster.Client, backup.Directory, cluster.ProgressFunc) (*backup.Manifest, error),
+) (*backup.Manifest, error) {
 	if check {
 		return backup.Verify(command.Context(), directory, newShardProgress(command, "verified"))
 	}
@@ -74,5 +101,5 @@ func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Dire
 		return nil, err
 	}
 	defer lock.Close()
-	return backup.Create(command.Context(), admin, directory, newShardProgress(command, "copied"))
+	return create(command.Context(), admin, directory, newShardProgress(command, "copied"))
 }

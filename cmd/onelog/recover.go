@@ -10,10 +10,28 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 func init() { rootCommand.AddCommand(newRecoverCommand()) }
+
+// addSourceFlags adds the flags that choose the copy of a shard without a majority. getOptions reads them.
+func addSourceFlags(command *cobra.Command) (getOptions func() recovery.SourceOptions) {
+	var options recovery.SourceOptions
+	set := command.Flags()
+	backupPath := set.String("backup", "", "existing backup directory, for the shards of which no intact replica is as recent")
+	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false,
+		"confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
+	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
+	set.BoolVar(&options.RecreatesEmpty, "recreate-empty", false, "let a shard with neither a replica nor a backup continue without its records")
+	return func() recovery.SourceOptions {
+		if *backupPath != "" {
+			options.Backup = &backup.Directory{FS: disk.NewOS(), Path: *backupPath}
+		}
+		return options
+	}
+}
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -21,89 +39,88 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Restart shards that have lost their majority for good",
 		Long: `Give each shard without a majority a new membership, from its most recent log or backup.
 Acknowledged writes that this copy does not hold are lost. Without --accept-data-loss,
-the command only shows what it would do. A recovered shard serves reads at once, and takes
-writes when it has enough voters for the replica count: replace the lost nodes, or run set-replicas.
+the command only shows what it would do.
 
-If a node named in --lost-nodes returns and reaches a survivor, its data is erased and rebuilt,
-unless it may have writes that the cluster lacks. Repeat the command to restore those.
+Every node of such a shard must answer. Make sure that a lost machine is off, and start an
+empty node at its address. A shard with a silent node or without a copy is reported and skipped.
 Each surviving replica passes through a temporary file under TMPDIR.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addAdminFlags(command, transferTimeout)
-	set := command.Flags()
-	lostNodes := set.StringSlice("lost-nodes", nil, "IDs of the unreachable nodes whose data is gone")
-	backupPath := set.String("backup", "", "backup directory, for the shards of which no intact replica is as recent")
-	var options backup.RecoveryOptions
-	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false, "confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
-	set.BoolVar(&options.AcceptsUnfencedNodes, "accept-unfenced-nodes", false, "in a cluster of format version 1, confirm that no lost node will run release 1.0.0 again")
-	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
+	flags, getSourceOptions, set := addAdminFlags(command, transferTimeout), addSourceFlags(command), command.Flags()
+	replacedNodes := set.StringSlice("replace-nodes", nil, `IDs of the empty or damaged nodes that wait for "node replace", and whose stores are lost`)
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
+	set.StringSlice("lost-nodes", nil, "")
+	set.Lookup("lost-nodes").Hidden = true
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.LostNodeIDs, err = parseIDs("node", *lostNodes); err != nil {
-			return err
+		if set.Changed("lost-nodes") {
+			return errors.New("--lost-nodes was removed, because a node that does not answer may still serve; for each lost node, " + recovery.SilentNodeAdvice)
 		}
-		if *backupPath != "" {
-			options.Backup = &backup.Directory{FS: disk.NewOS(), Path: *backupPath}
+		options := recovery.Options{SourceOptions: getSourceOptions()}
+		if options.ReplacedNodeIDs, err = parseIDs("node", *replacedNodes); err != nil {
+			return err
 		}
 		admin, err := connectAdmin(command, flags)
 		if err != nil {
 			return err
 		}
 		defer admin.Close()
-		var recovery *backup.Recovery
+		var result *recovery.Recovery
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
-			recovery, err = executeRecovery(command, admin, options)
+			result, err = executeRecovery(command, admin, options)
 		} else {
-			recovery, err = backup.PlanRecovery(command.Context(), admin, options)
+			result, err = recovery.Plan(command.Context(), admin, options)
 		}
 		if err != nil {
 			return err
 		}
-		if err := printRecovery(command, flags, recovery); err != nil {
+		if err := printRecovery(command, flags, result); err != nil {
 			return err
 		}
-		if !*acceptsLoss && len(recovery.Shards) > 0 {
-			err = fmt.Errorf("nothing was changed: add --accept-data-loss to recover %d shards", len(recovery.Shards))
+		if !*acceptsLoss && len(result.Shards) > 0 {
+			err = fmt.Errorf("nothing was changed: add --accept-data-loss to recover %d shards", len(result.Shards))
 		}
-		return errors.Join(err, recovery.CheckBlockedShards())
+		return errors.Join(err, result.CheckSkippedShards())
 	}
 	return command
 }
 
-func executeRecovery(command *cobra.Command, admin *cluster.Client, options backup.RecoveryOptions) (*backup.Recovery, error) {
+func executeRecovery(command *cobra.Command, admin *cluster.Client, options recovery.Options) (*recovery.Recovery, error) {
 	scratch, err := os.MkdirTemp("", "onelog-recover-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(scratch)
-	return backup.Recover(command.Context(), admin, options, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "recovered"))
+	return recovery.Run(command.Context(), admin, options, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "processed"))
 }
 
-func printRecovery(command *cobra.Command, flags *clientFlags, recovery *backup.Recovery) error {
+func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.Recovery) error {
 	if flags.json {
-		return printJSON(command.OutOrStdout(), recovery)
+		return printJSON(command.OutOrStdout(), result)
 	}
 	table := newTable(command.OutOrStdout())
-	if len(recovery.Shards)+len(recovery.BlockedShards) == 0 {
+	if len(result.Shards)+len(result.SkippedShards) == 0 {
 		fmt.Fprintln(table, "Every shard has a majority.")
-	} else if len(recovery.Shards) > 0 {
+	} else if len(result.Shards) > 0 {
 		fmt.Fprintln(table, "SHARD\tSOURCE\tLAST INDEX KEPT\tNEW VOTERS")
 	}
-	for _, shard := range recovery.Shards {
+	for _, shard := range result.Shards {
 		source := string(shard.Source)
 		if shard.SourceNodeID != 0 {
 			source += fmt.Sprintf(" on node %d", shard.SourceNodeID)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\n", shard.ShardID, source, shard.Index, formatIDs(shard.NodeIDs))
 	}
-	for _, shard := range recovery.Shards {
+	for _, shard := range result.Shards {
 		if len(shard.DamagedNodeIDs) > 0 {
 			fmt.Fprintf(table, "Shard %d discards its damaged replicas on nodes %s, which may have later writes.\n", shard.ShardID, formatIDs(shard.DamagedNodeIDs))
 		}
 	}
-	if slices.ContainsFunc(recovery.Shards, func(shard backup.ShardRecovery) bool { return shard.RefusesWrites }) {
-		fmt.Fprintln(table, "A shard with too few voters refuses writes until the lost nodes are replaced, or set-replicas lowers the replica count.")
+	for _, shard := range result.SkippedShards {
+		fmt.Fprintf(table, "Shard %d is skipped: %s\n", shard.ShardID, shard.Reason)
+	}
+	if slices.ContainsFunc(result.Shards, func(shard recovery.Shard) bool { return shard.RefusesWrites }) {
+		fmt.Fprintln(table, "A shard with too few voters refuses writes until its other nodes are rebuilt, or set-replicas lowers the replica count.")
 	}
 	return table.Flush()
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -58,7 +60,7 @@ func describeStream(ctx context.Context, shardID uint32, receive snapshot.Receiv
 // writeShardFile verifies a stream and stores it atomically. The caller syncs
 // the directory. Errors of the file system are permanent.
 func writeShardFile(ctx context.Context, directory Directory, shardID uint32, receive snapshot.ReceiveFunc) (ShardFile, error) {
-	path := directory.getShardPath(shardID)
+	path := directory.GetShardPath(shardID)
 	output, err := directory.FS.Create(path+disk.TemporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return ShardFile{}, retry.MarkPermanent(err)
@@ -87,7 +89,7 @@ func writeShardFile(ctx context.Context, directory Directory, shardID uint32, re
 
 // readShardFile passes a shard's file to consume, and copies its bytes to digest.
 func readShardFile(directory Directory, shardID uint32, digest io.Writer, consume func(snapshot.ReceiveFunc) error) error {
-	path := directory.getShardPath(shardID)
+	path := directory.GetShardPath(shardID)
 	input, err := directory.FS.Open(path)
 	if err != nil {
 		return err
@@ -117,9 +119,9 @@ func describeShardFile(ctx context.Context, directory Directory, shardID uint32)
 	return file, err
 }
 
-// verifyShardFile checks a shard's file against its manifest entry.
-func verifyShardFile(ctx context.Context, directory Directory, expected ShardFile) error {
-	actual, err := describeShardFile(ctx, directory, expected.ShardID)
+// VerifyFile checks a shard's file against its manifest entry.
+func (d Directory) VerifyFile(ctx context.Context, expected ShardFile) error {
+	actual, err := describeShardFile(ctx, d, expected.ShardID)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -127,7 +129,56 @@ func verifyShardFile(ctx context.Context, directory Directory, expected ShardFil
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	case actual != expected:
 		return fmt.Errorf("%w: %s has %d bytes with SHA-256 %s, expected %d bytes with %s", ErrDamaged,
-			directory.getShardPath(expected.ShardID), actual.SizeBytes, actual.SHA256, expected.SizeBytes, expected.SHA256)
+			d.GetShardPath(expected.ShardID), actual.SizeBytes, actual.SHA256, expected.SizeBytes, expected.SHA256)
 	}
 	return nil
+}
+
+// ReadFile passes a shard's file to consume.
+func (d Directory) ReadFile(shardID uint32, consume func(snapshot.ReceiveFunc) error) error {
+	return readShardFile(d, shardID, io.Discard, consume)
+}
+
+// ReadState reads only the first chunk of a shard's file.
+func (d Directory) ReadState(ctx context.Context, shardID uint32) (state *nodev1.AppliedState, _ error) {
+	err := d.ReadFile(shardID, func(receive snapshot.ReceiveFunc) error {
+		_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, func(verified *nodev1.AppliedState) error {
+			state = verified
+			return errors.New("the state is read")
+		}), nil, nil)
+		return err
+	})
+	if state == nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, cmp.Or(err, io.ErrUnexpectedEOF))
+	}
+	return state, nil
+}
+
+// CopyFile stores the file that source has for a shard.
+func (d Directory) CopyFile(ctx context.Context, source Directory, shardID uint32) (file ShardFile, _ error) {
+	err := source.ReadFile(shardID, func(receive snapshot.ReceiveFunc) (err error) {
+		file, err = writeShardFile(ctx, d, shardID, receive)
+		return err
+	})
+	return file, err
+}
+
+// WriteEmptyFile stores a shard without records.
+func (d Directory) WriteEmptyFile(ctx context.Context, shardID uint32) (ShardFile, error) {
+	// The lost records had versions of any size. The time keeps the new ones apart from those, as in a recovery.
+	state := &nodev1.AppliedState{Index: 1, Term: 1, LastVersion: uint64(max(time.Now().UnixMicro(), 0))}
+	var chunks []*nodev1.SnapshotChunk
+	if err := snapshot.WriteEmpty(state, func(chunk *nodev1.SnapshotChunk) error {
+		chunks = append(chunks, chunk.CloneVT())
+		return nil
+	}); err != nil {
+		return ShardFile{}, err
+	}
+	return writeShardFile(ctx, d, shardID, func() (chunk *nodev1.SnapshotChunk, _ error) {
+		if len(chunks) == 0 {
+			return nil, io.EOF
+		}
+		chunk, chunks = chunks[0], chunks[1:]
+		return chunk, nil
+	})
 }

@@ -8,6 +8,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const manifestName = "MANIFEST"
@@ -30,7 +32,8 @@ type Directory struct {
 	Path string
 }
 
-func (d Directory) getShardPath(shardID uint32) string {
+// GetShardPath returns the path of a shard's file.
+func (d Directory) GetShardPath(shardID uint32) string {
 	return d.FS.PathJoin(d.Path, fmt.Sprintf("shard-%05d.snapshot", shardID))
 }
 
@@ -40,12 +43,14 @@ type Manifest struct {
 	// ClusterID is 0 in the backups of earlier releases.
 	ClusterID    uint64 `json:"cluster_id,string,omitempty"`
 	ReplicaCount int    `json:"replica_count"`
-	// Every write that was acknowledged before StartTime is in the backup, and
-	// none that was sent after EndTime.
+	// Every write that was acknowledged before StartTime is in the backup, except
+	// in IncompleteShards, and none that was sent after EndTime.
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`
 	// Shards[i] describes shard i+1.
 	Shards []ShardFile `json:"shards"`
+	// IncompleteShards had no leader, so their files may lack acknowledged writes.
+	IncompleteShards []uint32 `json:"incomplete_shards,omitempty"`
 }
 
 // GetFormatVersion returns the highest format version of the shards. It is the
@@ -63,6 +68,29 @@ func (m *Manifest) computeDigest() ([]byte, error) {
 	payload, err := json.Marshal(m)
 	digest := sha256.Sum256(payload)
 	return digest[:], err
+}
+
+// CheckOrigin returns an error unless the backup holds an earlier state of the cluster with topology.
+// isRestored is set if that cluster was restored from it, and so got a new ID and possibly a new name.
+func (m *Manifest) CheckOrigin(topology *nodev1.Topology, acceptsUnidentified bool) (isRestored bool, _ error) {
+	digest, err := m.computeDigest()
+	switch {
+	case err != nil:
+		return false, err
+	case m.GetFormatVersion() > format.GetReservedVersion(topology):
+		return false, fmt.Errorf("backup has format version %d, but the cluster has format version %d", m.GetFormatVersion(), format.GetVersion(topology))
+	case bytes.Equal(digest, topology.Restore.GetManifestDigest()):
+		return true, nil
+	case m.ClusterName != topology.ClusterName || len(m.Shards) != len(topology.Shards)-1:
+		return false, fmt.Errorf("backup is of cluster %q with %d shards, expected %q with %d",
+			m.ClusterName, len(m.Shards), topology.ClusterName, len(topology.Shards)-1)
+	case m.ClusterID == 0 && !acceptsUnidentified:
+		return false, fmt.Errorf("backup from %s has no cluster ID, because an earlier release wrote it; if it is of this cluster, add --accept-unidentified-backup",
+			m.StartTime.Format(time.RFC3339))
+	case m.ClusterID != 0 && m.ClusterID != topology.ClusterId:
+		return false, fmt.Errorf("backup is of another cluster: it has cluster ID %d, expected %d", m.ClusterID, topology.ClusterId)
+	}
+	return false, nil
 }
 
 // computeVersionGap adds the backup's age in microseconds to VersionGap. A shard
@@ -97,7 +125,8 @@ func writeManifest(directory Directory, manifest *Manifest) error {
 	return disk.WriteFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), manifest.GetFormatVersion(), payload)
 }
 
-func readManifest(directory Directory) (*Manifest, error) {
+// ReadManifest checks the manifest of a backup, and none of its files.
+func ReadManifest(directory Directory) (*Manifest, error) {
 	payload, _, err := disk.ReadVersionedFile(directory.FS, directory.FS.PathJoin(directory.Path, manifestName), format.CurrentVersion)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)

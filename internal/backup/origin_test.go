@@ -9,7 +9,7 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-func TestCheckBackupOrigin(t *testing.T) {
+func TestCheckOrigin(t *testing.T) {
 	newManifest := func(clusterID uint64, startSecond int64) *Manifest {
 		return &Manifest{ClusterName: "payments", ClusterID: clusterID, StartTime: time.Unix(startSecond, 0).UTC(), Shards: make([]ShardFile, 2)}
 	}
@@ -34,8 +34,9 @@ func TestCheckBackupOrigin(t *testing.T) {
 				require.NoError(t, err)
 				topology.Restore = &nodev1.Restore{ManifestDigest: digest}
 			}
-			if err := checkBackupOrigin(topology, test.manifest, test.acceptsUnidentified); test.expectedError == "" {
+			if isRestored, err := test.manifest.CheckOrigin(topology, test.acceptsUnidentified); test.expectedError == "" {
 				require.NoError(t, err)
+				require.Equal(t, test.restoredFrom != nil, isRestored)
 			} else {
 				require.ErrorContains(t, err, test.expectedError)
 			}

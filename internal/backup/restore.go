@@ -15,9 +15,6 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// installsPerNode bounds the snapshots that one node receives at a time.
-const installsPerNode = 2
-
 // RestoreOptions describes a restore.
 type RestoreOptions struct {
 	// Cluster names the new cluster's empty nodes. Its ShardCount is ignored,
@@ -63,11 +60,18 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	}
 	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds }
 	install := func(ctx context.Context, shardID uint32) error {
-		membership := createMembership(topology, getNodeIDs(shardID), 1)
-		raiseCounter := func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.VersionGap }
-		return installation{connections, topology, shardID, membership, directory, raiseCounter, nil, 0}.installMembers(ctx, missing[shardID])
+		installation := Installation{
+			Connections: connections, Topology: topology, ShardID: shardID,
+			// Each restore draws a cluster ID, and keeps it when it is resumed.
+			Membership:   CreateMembership(topology, getNodeIDs(shardID), 1, topology.ClusterId),
+			RaiseCounter: func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.VersionGap },
+		}
+		if shardID != keyspace.MetadataShard {
+			installation.Source = &directory
+		}
+		return installation.InstallMembers(ctx, missing[shardID])
 	}
-	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, installsPerNode, options.OnInstall, install); err == nil {
+	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, InstallsPerNode, options.OnInstall, install); err == nil {
 		err = install(ctx, keyspace.MetadataShard)
 	}
 	if err != nil {
@@ -151,7 +155,7 @@ func findMissingMembers(topology *nodev1.Topology, survey *cluster.Survey) (map[
 	}
 	missing := make(map[uint32][]*nodev1.Member)
 	for index, placement := range shards {
-		shardID, membership := uint32(index), createMembership(topology, placement.NodeIds, 1)
+		shardID, membership := uint32(index), CreateMembership(topology, placement.NodeIds, 1, topology.ClusterId)
 		if !planner.HasMajority(membership, hasStore) {
 			return nil, fmt.Errorf("restore cannot resume: most of the nodes %v of shard %d have lost their store; restore into empty nodes", placement.NodeIds, shardID)
 		}

@@ -39,8 +39,8 @@ type LocalNode interface {
 	GetNodeID() uint32
 	GetSaturationEvents() <-chan struct{}
 	// FenceStores adopts the topology that commit returns. It fails with codes.Aborted, and does not
-	// call commit, if the node's recovery ID is not recoveryID or one of storeIDs has returned.
-	FenceStores(ctx context.Context, recoveryID uint64, storeIDs []uint64, commit func(context.Context) (*nodev1.Topology, error)) error
+	// call commit, if the node's recovery ID is not recoveryID.
+	FenceStores(ctx context.Context, recoveryID uint64, commit func(context.Context) (*nodev1.Topology, error)) error
 }
 
 // Config configures a Controller.

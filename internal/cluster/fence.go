@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/retry"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -17,20 +18,13 @@ func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceSt
 	if _, err := s.loadPlan(ctx); err != nil {
 		return nil, err
 	}
-	err := s.metadata.node.FenceStores(ctx, request.RecoveryId, request.StoreIds, func(ctx context.Context) (*nodev1.Topology, error) {
+	err := s.metadata.node.FenceStores(ctx, request.RecoveryId, func(ctx context.Context) (*nodev1.Topology, error) {
 		plan, err := s.editPlan(ctx, max(len(request.StoreIds), 1), inspectNothing, func(plan *adminv1.Plan) error {
-			planner.AddLostStores(plan.Topology, request.StoreIds)
-			planner.AddDiscardedStores(plan.Topology, request.DiscardedStoreIds)
-			plan.Topology.Unsurveyed = request.Unsurveyed
-			plan.Topology.Version = max(plan.Topology.Version, request.MinTopologyVersion)
-			if len(request.Placements) == 0 {
-				return nil
+			err := ApplyFence(plan.Topology, request)
+			if err == nil && len(request.Placements) > 0 {
+				planner.Retarget(plan)
 			}
-			if err := SetPlacements(plan.Topology, request.Placements); err != nil {
-				return err
-			}
-			planner.Retarget(plan)
-			return nil
+			return err
 		})
 		return plan.GetTopology(), err
 	})
@@ -43,9 +37,22 @@ func (s *adminService) FenceStores(ctx context.Context, request *adminv1.FenceSt
 	return s.GetPlan(ctx, &adminv1.GetPlanRequest{})
 }
 
-// SetPlacements replaces placements, by shard ID. Each must keep its size, which decides the quorum of the shard's writes.
-func SetPlacements(topology *nodev1.Topology, placements map[uint32]*nodev1.Placement) error {
-	for shardID, placed := range placements {
+// MarkFinalRefusal marks a node's refusal of a step of a recovery as permanent if only a new plan can succeed.
+func MarkFinalRefusal(err error) error {
+	if status.Code(err) == codes.Aborted {
+		return retry.MarkPermanent(fmt.Errorf("%w; repeat the command once no other one is running", err))
+	}
+	return err
+}
+
+// ApplyFence changes topology as request says. Each placement must keep its size, which decides the quorum of the shard's writes.
+func ApplyFence(topology *nodev1.Topology, request *adminv1.FenceStoresRequest) error {
+	addStores := func(storeIDs []uint64) []uint64 {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(storeIDs, request.StoreIds))))
+	}
+	topology.LostStoreIds, topology.AnsweredStoreIds = addStores(topology.LostStoreIds), addStores(topology.AnsweredStoreIds)
+	topology.Version = max(topology.Version, request.MinTopologyVersion)
+	for shardID, placed := range request.Placements {
 		if err := CheckShardID(topology, shardID); err != nil {
 			return err
 		}

@@ -301,7 +301,7 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 		_, err = node.SetTopology(ctx, action.Topology)
 	case planner.EraseStore:
 		_, err = node.EraseStore(ctx, &nodev1.EraseStoreRequest{
-			StoreId: action.StoreID, HasComparedWrites: true, NodeStoreIds: planner.ListErasableStores(action.Topology, action.Recipient),
+			StoreId: action.StoreID, NodeStoreIds: planner.ListErasableStores(action.Topology, action.Recipient),
 		})
 	default:
 		panic(fmt.Sprintf("unknown action %q", action.Kind))

@@ -53,7 +53,7 @@ func (c *Client) AcceptReplacement(ctx context.Context, nodeID uint32) error {
 			return fmt.Errorf("node %d: %w", nodeID, err)
 		}
 		accepted := planner.FindNode(survey.Topology, nodeID)
-		if err := planner.CheckFencedWrites(survey.Topology, accepted, survey.Statuses[nodeID], survey.getShardReport); err != nil {
+		if err := planner.CheckErasure(survey.Topology, accepted, survey.Statuses[nodeID]); err != nil {
 			return retry.MarkPermanent(fmt.Errorf("node %d: %w", nodeID, err))
 		}
 		if err := survey.checkReplacement(accepted); err != nil {

@@ -326,7 +326,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
-	for _, err := range []error{s.checkReplacement(descriptor), planner.CheckFencedWrites(s.Topology, descriptor, reported, s.getShardReport)} {
+	for _, err := range []error{s.checkReplacement(descriptor), planner.CheckErasure(s.Topology, descriptor, reported)} {
 		if err != nil {
 			node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
 		}
@@ -346,13 +346,6 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 		}
 	}
 	return node
-}
-
-func (s *Survey) getShardReport(shardID uint32) planner.ShardReport {
-	if int(shardID) >= len(s.Shards) {
-		return planner.ShardReport{}
-	}
-	return s.Shards[shardID]
 }
 
 // summarizeShard also adds the shard's replicas, leader and lag to nodes.

@@ -21,9 +21,6 @@ const clockLeadsInterval = 500 * time.Millisecond
 // early would look like a run of an earlier release, which invalidates the leads.
 // It creates the file even without leads, so that a disk that fills later can store them.
 func (s *store) renewClockLeads(bootNumber uint64) (err error) {
-	if s.isFenced {
-		return nil
-	}
 	s.storedClockLeads, err = disk.ReadInPlace(s.config.FS, s.node.directory.joinPath(clockLeadsName))
 	switch {
 	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, syscall.EIO):

@@ -22,7 +22,7 @@ const (
 	topologyName = "topology"
 	// damagedName holds the reason for which the store must never run again.
 	damagedName = "damaged"
-	// formerNodesName holds the nodes of the last topology with which a fenced store has served.
+	// formerNodesName is written only by format version 4, for a fenced store.
 	formerNodesName = "former-nodes"
 	// clockLeadsName holds the result of transport.Transport.EncodeClockLeads.
 	clockLeadsName = "clock-leads"

@@ -82,6 +82,9 @@ func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined
 		return false, fmt.Errorf(`%w: the cluster has not recorded the location %s; mount the node's volumes, or run "onelog node replace %d"`,
 			consensus.ErrRefused, *n.location.Load(), request.NodeId)
 	}
+	if err := request.Topology.CheckLostNodes(); err != nil {
+		return false, fmt.Errorf("%w: %w", consensus.ErrRefused, err)
+	}
 	return false, nil
 }
 
@@ -137,12 +140,11 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	case topology.Version <= previous.Version:
 		return nil
 	}
-	if followsOtherRecovery(previous, topology) && !topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
-		topology = excludeOwnStore(previous, s.identity.StoreId)
-	}
 	if err := topology.CheckStoreIsCurrent(s.identity.NodeId, s.identity.StoreId); err != nil {
 		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
-			return n.storeFence(topology)
+			// The node passes the fence on to other lost stores.
+			n.topology.Store(topology)
+			return n.directory.writeTopology(topology)
 		}
 		return nil
 	}
@@ -172,17 +174,16 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 			return fmt.Errorf("%w: erase names store %016x, but the node has store %016x in state %s",
 				consensus.ErrRefused, request.StoreId, current.identity.StoreId, current.state)
 		}
-		if current.fenced != nil && !request.HasComparedWrites {
-			return fmt.Errorf("%w: the fenced store may have writes that the cluster lacks, and the controller's release does not compare them; upgrade its node", consensus.ErrRefused)
+		if nodev1.IsLostStoreProblem(current.problem) {
+			return fmt.Errorf("%w: a recovery has fenced the store, so only an operator may erase it", consensus.ErrRefused)
 		}
 		storeIDs := append([]uint64{request.StoreId}, request.NodeStoreIds...)
 		if err := n.directory.checkErasure(storeIDs); err != nil {
 			return fmt.Errorf("%w: %s", consensus.ErrRefused, err.Error())
 		}
 		n.config.Logger.Info("erasing the damaged store")
-		// The marker comes first, because the controller keeps a fenced store that a partial erasure has made unreadable.
 		err := n.directory.writeDiscardMarker(storeIDs...)
-		if current.fenced.close(); err != nil {
+		if err != nil {
 			// The store does not run again, and without its log the marker gets room on a full disk.
 			if err = n.directory.clearSubdirectory(LogName); err == nil {
 				err = n.directory.writeDiscardMarker(storeIDs...)

@@ -34,8 +34,6 @@ type phase struct {
 	// store is not nil while the node is active or stopping.
 	store   *store
 	problem string
-	// fenced is nil unless the node is damaged, and a recovery can read its store.
-	fenced *fencedStore
 	// isStoreIDFromDisk is set if an empty node has read its store ID from a prepared join.
 	isStoreIDFromDisk bool
 }
@@ -148,9 +146,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 				n.config.Logger.Error("cannot record the damage", "error", markError)
 			}
 		}
-		fenced := n.openFencedStore(identity, err.Error())
-		defer fenced.close()
-		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: n.directory.describeDamage(err), fenced: fenced})
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: n.directory.describeDamage(err)})
 	case err != nil || ctx.Err() != nil:
 		return err
 	default:
@@ -188,6 +184,9 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	}
 	if topology.FencesStore(identity.NodeId, identity.StoreId) {
 		return fmt.Errorf("%w: %w", topology.CheckStoreIsCurrent(identity.NodeId, identity.StoreId), disk.ErrCorrupt)
+	}
+	if err := topology.CheckLostNodes(); err != nil {
+		return err
 	}
 	if err := n.directory.checkSubdirectories(identity); err != nil {
 		return err

@@ -25,14 +25,10 @@ type recoveryGuard struct {
 	stepSlots  *semaphore.Weighted
 	// largestShardBytes is measured when a recovery begins, because that may read tables.
 	largestShardBytes atomic.Uint64
-	// fenceLock orders a fence and the topology queries of other stores, and guards returnedStoreIDs.
-	fenceLock *semaphore.Weighted
-	// returnedStoreIDs holds the topology's stores that have queried this one since the recovery began.
-	returnedStoreIDs map[uint64]bool
 }
 
 func newRecoveryGuard() *recoveryGuard {
-	return &recoveryGuard{stepSlots: semaphore.NewWeighted(maxSnapshotCount), fenceLock: semaphore.NewWeighted(1)}
+	return &recoveryGuard{stepSlots: semaphore.NewWeighted(maxSnapshotCount)}
 }
 
 // beginRecovery waits for the steps in progress, so a status with recoveryID shows their results.
@@ -41,21 +37,8 @@ func (g *recoveryGuard) beginRecovery(ctx context.Context, recoveryID uint64) er
 		return err
 	}
 	defer g.stepSlots.Release(maxSnapshotCount)
-	return g.runWithFenceLock(ctx, func() error {
-		if recoveryID > g.recoveryID.Load() {
-			g.returnedStoreIDs = make(map[uint64]bool)
-			g.recoveryID.Store(recoveryID)
-		}
-		return g.checkRecoveryID(recoveryID)
-	})
-}
-
-func (g *recoveryGuard) runWithFenceLock(ctx context.Context, action func() error) error {
-	if err := g.fenceLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer g.fenceLock.Release(1)
-	return action()
+	g.recoveryID.Store(max(recoveryID, g.recoveryID.Load()))
+	return g.checkRecoveryID(recoveryID)
 }
 
 func (g *recoveryGuard) checkRecoveryID(expectedID uint64) error {

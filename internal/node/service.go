@@ -48,11 +48,7 @@ func convertError(err error) error {
 // context ends, because only that unblocks a job that waits on a gRPC stream.
 func runOnStore[T any](ctx context.Context, n *Node, job func(context.Context, context.CancelCauseFunc, *store) (*T, error)) (*T, error) {
 	current := n.phase.Load()
-	return runStoreJob(ctx, current.store, current.state, job)
-}
-
-// runStoreJob is runOnStore for a given store, which may be nil.
-func runStoreJob[T any](ctx context.Context, s *store, state nodev1.NodeStatus_State, job func(context.Context, context.CancelCauseFunc, *store) (*T, error)) (*T, error) {
+	s, state := current.store, current.state
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	var result *T
@@ -176,12 +172,7 @@ func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node
 }
 
 func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_ReadShardServer) error {
-	current := v.node.phase.Load()
-	source := current.store
-	if source == nil && request.Local {
-		source = current.fenced.getOpenStore()
-	}
-	_, err := runStoreJob(stream.Context(), source, current.state, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err
 		}

@@ -11,11 +11,6 @@ import (
 )
 
 func (v *service) GetStatus(ctx context.Context, request *nodev1.GetStatusRequest) (*nodev1.NodeStatus, error) {
-	if request.CallerStoreId != 0 {
-		if err := v.node.recordTopologyQuery(ctx, request.CallerStoreId); err != nil {
-			return nil, convertError(err)
-		}
-	}
 	if request.ProbedNodeId != 0 {
 		if err := v.node.probeNode(ctx, request.ProbedNodeId); err != nil {
 			return nil, err
@@ -41,7 +36,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 	}
 	status.ConfiguredClusterId = n.config.ClusterID
 	if current.store == nil {
-		return status, current.fenced.addStatus(ctx, status, includeReplicas)
+		return status, nil
 	}
 	return runOnStore(ctx, n, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.NodeStatus, error) {
 		if s != current.store {

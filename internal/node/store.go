@@ -35,8 +35,6 @@ type store struct {
 	logger     *slog.Logger
 	identity   *nodev1.Identity
 	shardCount uint32
-	// isFenced is set if the store is open only so that a recovery can read it.
-	isFenced bool
 	// isNew is set if no store with this ID was open before, so that the disk cannot be an old copy.
 	isNew bool
 
@@ -105,7 +103,6 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		shardReadSlots: semaphore.NewWeighted(snapshot.MaxShardReadCount),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
-	s.isFenced = n.LoadTopology().FencesStore(identity.NodeId, identity.StoreId)
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
 	s.readers = health.NewReaders(readerCount, scannerCount, func() (int, int) { return len(s.readJobs), len(s.scanJobs) })
 	s.space.initialize()
@@ -119,12 +116,6 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	s.logger.Info("opened the store", "store_id", fmt.Sprintf("%016x", identity.StoreId), "duration", time.Since(startTime))
-	if s.isFenced {
-		for _, w := range s.workers {
-			s.jobs.Go(w.run)
-		}
-		return s, nil
-	}
 
 	s.startClientLoops()
 	s.keepClockLeads()

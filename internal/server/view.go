@@ -99,23 +99,11 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version,
 		ServesFramedProtocol: true, TracksImports: true, ChecksRetryDeadlines: true,
 	}
-	// A store that a recovery has declared lost may not know that yet, and still answer with old data.
-	isLost := make(map[uint32]bool)
 	for _, descriptor := range topology.Nodes {
-		if isLost[descriptor.Id] = slices.Contains(topology.LostStoreIds, descriptor.StoreId); !isLost[descriptor.Id] {
-			routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
-		} else {
-			routing.LostAddresses = append(routing.LostAddresses, descriptor.ClientAddress)
-		}
-	}
-	for _, address := range topology.LostAddresses {
-		if !slices.ContainsFunc(topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool { return descriptor.ClientAddress == address }) {
-			routing.LostAddresses = append(routing.LostAddresses, address)
-		}
+		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
 	}
 	for _, placement := range topology.Shards[1:] {
-		nodeIDs := slices.DeleteFunc(slices.Clone(placement.NodeIds), func(nodeID uint32) bool { return isLost[nodeID] })
-		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: nodeIDs})
+		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: slices.Clone(placement.NodeIds)})
 	}
 	return routing
 }

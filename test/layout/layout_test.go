@@ -24,6 +24,7 @@ var layers = [][]string{
 	{"node"},
 	{"cluster"},
 	{"backup"},
+	{"recovery"},
 	{"server"},
 	{"daemon", "servercmd", "settings"},
 	{"devcluster", "testkit/history"},

@@ -3,21 +3,6 @@ package main
 func init() {
 	mutations = append(mutations, []mutation{
 		{
-			name:         "lost_store_erased_without_checksums",
-			replacements: []replacement{{"internal/cluster/planner/verification.go", "id != keyspace.MetadataShard &&", "id == keyspace.MetadataShard &&"}},
-			tests:        []testName{nameSimulationTest("TestRecover_KeepsALostStoreUntilItsShardsHaveReadEveryRecord")},
-		},
-		{
-			name:         "lagging_voter_counts_as_intact",
-			replacements: []replacement{{"internal/cluster/planner/report.go", "< slices.Min(flushedIndexes)", "== 0"}},
-			tests:        []testName{{"internal/backup", "TestPlanFromSurvey_RefusesToFenceTheLastIntactVoterOfAServingShard"}},
-		},
-		{
-			name:         "subdirectory_of_lost_store_erased",
-			replacements: []replacement{{"internal/cluster/planner/history.go", "&& !slices.Contains(topology.DiscardedStoreIds, storeID)", "&& false"}},
-			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoriesOfALostStore")},
-		},
-		{
 			name:         "subdirectory_of_unknown_store_erased",
 			replacements: []replacement{{"internal/node/store_label.go", "d.checkStoreLabels(storeIDs...); err != nil", "d.checkStoreLabels(storeIDs...); false"}},
 			tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoryOfAnotherCluster/no_identity")},

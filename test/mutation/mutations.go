@@ -285,11 +285,6 @@ var mutations = append([]mutation{
 		tests:        []testName{nameSimulationTest("TestCopiedDisks_HaveNoEffectOnTheOriginalCluster/other_addresses")},
 	},
 	{
-		name:         "fence_after_a_return",
-		replacements: []replacement{{"internal/node/recovery_fence.go", "returnedStoreIDs[storeID] = true", "returnedStoreIDs[storeID] = false"}},
-		tests:        []testName{nameSimulationTest("TestRecover_ChangesNothingIfLostNodesReturnBeforeTheFence")},
-	},
-	{
 		name:         "recover_beside_a_later_recovery",
 		replacements: []replacement{{"internal/node/recovery_condition.go", "g.checkRecoveryID(condition.RecoveryId); err != nil", "g.checkRecoveryID(condition.RecoveryId); false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRecover_ThatAnotherOneHasBegunAfterInstallsNothing"}},
@@ -297,7 +292,7 @@ var mutations = append([]mutation{
 	{
 		name:         "write_with_a_small_quorum",
 		replacements: []replacement{{"internal/shard/start.go", "s.LacksWriteQuorum() && task.IsWrite()", "false"}},
-		tests:        []testName{{"internal/testkit/sim", "TestRecover_TakesNoWriteUntilTheQuorumIsThree"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRecover_NeedsThreeVotersAndTakesNoWriteUntilTheQuorumIsThree"}},
 	},
 	{
 		name:         "repair_waits_for_the_commit_index",
@@ -331,12 +326,12 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "no_fence_after_pause",
-		replacements: []replacement{{"internal/node/fence.go", "if hosted.IsActive() {", "if false {"}},
+		replacements: []replacement{{"internal/node/topology_query.go", "if hosted.IsActive() {", "if false {"}},
 		tests:        []testName{pauseFenceTest},
 	},
 	{
 		name:         "no_topology_query_after_pause",
-		replacements: []replacement{{"internal/node/fence.go", "w.store.queryAllTopologies()", ""}},
+		replacements: []replacement{{"internal/node/topology_query.go", "w.store.queryAllTopologies()", ""}},
 		tests:        []testName{pauseFenceTest},
 	},
 	{

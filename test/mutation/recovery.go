@@ -5,19 +5,89 @@ func init() { mutations = append(mutations, recoveryMutations...) }
 // recoveryMutations each let recover discard newer data, or leave a lost node in use.
 var recoveryMutations = []mutation{
 	{
-		name:         "recover_ignores_fenced_stores",
-		replacements: []replacement{{"internal/backup/fenced.go", "!status.IsFenced && (", "("}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/with_a_new_store")},
+		name:         "silent_voter_counts_as_lost",
+		replacements: []replacement{{"internal/recovery/plan.go", "r.checkNodeAnswers(nodeID); err != nil", "r.checkNodeAnswers(nodeID); err != nil && r.survey.Statuses[nodeID] != nil"}},
+		tests:        []testName{nameSimulationTest("TestRecover_RefusesWhileOneVoterIsSilent")},
+	},
+	{
+		name:         "recovery_from_outdated_topology",
+		replacements: []replacement{{"internal/recovery/plan.go", "len(silentIDs) > int(survey.Topology.ReplicaCount)/2", "len(silentIDs) < 0"}},
+		tests:        []testName{nameSimulationTest("TestRecover_RebuildsTheMetadataGroupOnlyIfTheSilentNodesAreNoMajorityOfAShard")},
+	},
+	{
+		name:         "serving_shard_recovered",
+		replacements: []replacement{{"internal/recovery/plan.go", "(shardID != keyspace.MetadataShard || !isPlanSuperseded)", "shardID == keyspace.MetadataShard && !isPlanSuperseded"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ReplacesNoServingShardByAMoreRecentBackup")},
+	},
+	{
+		name:         "recovery_installs_two_voters",
+		replacements: []replacement{{"internal/recovery/plan.go", "len(shard.NodeIDs) < nodev1.MinReplicaCount", "len(shard.NodeIDs) == 0"}},
+		tests:        []testName{nameSimulationTest("TestRecover_NeedsThreeVotersAndTakesNoWriteUntilTheQuorumIsThree")},
+	},
+	{
+		name:         "replaced_voters_keep_a_majority",
+		replacements: []replacement{{"internal/recovery/plan.go", "(mayRevive || !status.IsDiskFull())", "!status.IsDiskFull()"}},
+		tests:        []testName{{"internal/recovery", "TestPlanFromSurvey_OmitsFullNodesUnlessARepairCouldReviveTheFormerMajority"}},
+	},
+	{
+		name:         "skipped_shard_blocks_others",
+		replacements: []replacement{{"internal/recovery/plan.go", "if shardID == keyspace.MetadataShard {\n\t\t\tmetadataError", "if true {\n\t\t\tmetadataError"}},
+		tests:        []testName{nameSimulationTest("TestRecover_SkipsOrRecreatesOnlyTheShardWithoutASource")},
+	},
+	{
+		name:         "shard_recreated_empty_without_flag",
+		replacements: []replacement{{"internal/recovery/source.go", "SourceEmpty && !s.options.RecreatesEmpty", "SourceEmpty && false"}},
+		tests:        []testName{nameSimulationTest("TestRecover_SkipsOrRecreatesOnlyTheShardWithoutASource")},
+	},
+	{
+		name:         "survivor_outranks_newer_backup",
+		replacements: []replacement{{"internal/recovery/source.go", "file.position.compareTo(survivor.position) <= 0", "true"}},
+		tests:        []testName{nameSimulationTest("TestRecover_UsesTheMoreRecentOfBackupAndSurvivors/backup")},
 	},
 	{
 		name:         "unused_copy_outranks_its_source",
-		replacements: []replacement{{"internal/cluster/planner/history.go", "replica.Membership != nil && replica.IsUnmodifiedCopy {", "false {"}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsTheWritesOfFencedStoresAfterAnInterruption/during_the_installations")},
+		replacements: []replacement{{"internal/recovery/history.go", "position.membershipVersion = origin.MembershipVersion", ""}},
+		tests:        []testName{nameSimulationTest("TestRecover_PrefersAMoreRecentBackupToTheCopiesOfAnInterruptedCommand")},
 	},
 	{
-		name:         "fenced_store_with_unique_writes_erased",
-		replacements: []replacement{{"internal/cluster/planner/damage.go", "!node.omitsReplicas && !p.mayHaveUniqueWrites(node)", "true"}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsFencedStoresWithTheOnlyCopyOfAWrite/after_the_recovery")},
+		name:         "history_number_follows_the_clock",
+		replacements: []replacement{{"internal/recovery/history.go", "highest := r.survey.Topology.Version", "highest := uint64(0)"}},
+		tests:        []testName{{"internal/recovery", "TestChooseHistoryNumber_ExceedsThatOfAnEarlierRecovery"}},
+	},
+	{
+		name:         "recovered_counter_omits_the_time",
+		replacements: []replacement{{"internal/recovery/history.go", "uint64(max(now.UnixMicro(), 0))", "0"}},
+		tests:        []testName{{"internal/recovery", "TestComputeRecoveredCounter_ExceedsTheVersionsAfterAnEarlierRecovery"}},
+	},
+	{
+		name:         "recover_applied_entries_only",
+		replacements: []replacement{{"internal/node/service.go", "w.captureWholeLog(hosted)", "w.captureReplica(hosted)"}},
+		tests:        []testName{{"internal/recovery", "TestRecover_KeepsUnappliedEntriesOfBestLog"}},
+	},
+	{
+		name:         "fence_before_scratch_check",
+		replacements: []replacement{{"internal/recovery/scratch.go", "shard.source.sizeBytes > usage.AvailBytes {", "false {"}},
+		tests:        []testName{nameSimulationTest("TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory")},
+	},
+	{
+		name:         "lost_store_not_fenced",
+		replacements: []replacement{{"internal/recovery/fence.go", "storeID != 0 && !isInUse", "storeID == 0 && !isInUse"}},
+		tests:        []testName{nameSimulationTest("TestRecover_NeitherRunsNorReadsFencedStores")},
+	},
+	{
+		name:         "fenced_store_erased",
+		replacements: []replacement{{"internal/cluster/planner/damage.go", "return !p.isKept(node)", "return true"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ErasesNoStoreThatItFoundDamaged/control")},
+	},
+	{
+		name:         "lost_store_without_identity_adopted",
+		replacements: []replacement{{"internal/cluster/planner/store.go", "case p.isKept(node):", "case false:"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ErasesNoStoreThatItFoundDamaged/identity")},
+	},
+	{
+		name:         "subdirectory_of_lost_store_erased",
+		replacements: []replacement{{"internal/cluster/planner/recovery.go", "return slices.Contains(topology.LostStoreIds, storeID)", "return false"}},
+		tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoriesOfALostStore")},
 	},
 	{
 		name:         "applied_write_is_not_reported",
@@ -25,49 +95,9 @@ var recoveryMutations = []mutation{
 		tests:        []testName{{"internal/shard", "TestGetStatus_ReportsTheLastWriteBeforeAndAfterItIsApplied"}},
 	},
 	{
-		name:         "log_erased_before_the_discard_marker",
-		replacements: []replacement{{"internal/node/join.go", "err := n.directory.writeDiscardMarker(storeIDs...)", "err := consensus.ErrRefused"}},
-		tests:        []testName{nameSimulationTest("TestRecover_RebuildsAFencedStoreAfterAnInterruptedErasure")},
-	},
-	{
 		name:         "checksum_of_replaced_replica_returned",
 		replacements: []replacement{{"internal/node/checksum.go", "result.position != position", "result.position.index != position.index"}},
 		tests:        []testName{nameSimulationTest("TestRecover_LeavesNoChecksumOfTheReplacedReplica")},
-	},
-	{
-		name:         "fenced_stores_need_a_survivor",
-		replacements: []replacement{{"internal/backup/recover.go", "survey.adoptEmptyNodes(options.LostNodeIDs)", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_CopiesFencedStoresToEmptyNodesIfNoOtherStoreRemains/uninterrupted")},
-	},
-	{
-		name:         "simultaneous_recoveries_share_a_history",
-		replacements: []replacement{{"internal/backup/version.go", " + slot*planner.RecoveryGap", ""}},
-		tests:        []testName{{"internal/backup", "TestRaiseVersion_SeparatesSimultaneousRecoveriesOnDifferentNodes"}},
-	},
-	{
-		name:         "fenced_source_overwrites_running_history",
-		replacements: []replacement{{"internal/backup/history.go", " && !kept.isFenced", ""}},
-		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},
-	},
-	{
-		name:         "running_history_with_writes_erased",
-		replacements: []replacement{{"internal/cluster/planner/action.go", " || shard.hasTwoHistories()", ""}},
-		tests:        []testName{namePlannerTest("TestPlanner_ErasesNoReplicaWithWritesAfterTheFork")},
-	},
-	{
-		name:         "recovered_counter_omits_the_time",
-		replacements: []replacement{{"internal/backup/version.go", "uint64(max(now.UnixMicro(), 0))", "0"}},
-		tests:        []testName{{"internal/backup", "TestComputeRecoveredCounter_ExceedsTheVersionsAfterAnEarlierRecovery"}},
-	},
-	{
-		name:         "replica_of_running_lost_store_erased",
-		replacements: []replacement{{"internal/cluster/planner/planner.go", " && !n.hasMissedRecovery", ""}},
-		tests:        []testName{namePlannerTest("TestPlanner_SendsOnlyTheTopologyToANodeThatHasMissedARecovery")},
-	},
-	{
-		name:         "store_of_superseded_recovery_runs",
-		replacements: []replacement{{"internal/node/join.go", "if followsOtherRecovery(previous, topology) &&", "if false &&"}},
-		tests:        []testName{nameSimulationTest("TestRecover_FencesAnUnnamedNodeOfAnEarlierRecovery")},
 	},
 	{
 		name:         "restores_of_future_backup_share_versions",
@@ -80,63 +110,8 @@ var recoveryMutations = []mutation{
 		tests:        []testName{{"internal/storage/engine", "TestOpen_ReplacesAnUnreadableCopyOnlyOfAnIntactManifest"}},
 	},
 	{
-		name:         "unreadable_lost_store_erased",
-		replacements: []replacement{{"internal/cluster/planner/history.go", " || isUnreadableLostStore(topology, descriptor, status)", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsLostStoresThatReturnUnreadable/control")},
-	},
-	{
-		name:         "lost_store_without_identity_adopted",
-		replacements: []replacement{{"internal/cluster/planner/store.go", "isUnreadableLostStore(p.plan.Topology, next, node.status)", "false"}},
-		tests:        []testName{nameSimulationTest("TestRecover_KeepsLostStoresThatReturnUnreadable/identity")},
-	},
-	{
-		name:         "last_intact_replica_erased",
-		replacements: []replacement{{"internal/cluster/planner/history.go", "report.HasOnlyDamagedVoters()", "false"}},
-		tests:        []testName{namePlannerTest("TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease")},
-	},
-	{
-		name:         "lost_node_of_earlier_release_rebuilt",
-		replacements: []replacement{{"internal/cluster/planner/history.go", "status.OmitsLastWrites()", "false"}},
-		tests:        []testName{namePlannerTest("TestCheckFencedWrites_KeepsTheLastIntactReplicaAndAStoreOfAnEarlierRelease")},
-	},
-	{
-		name:         "replaced_voters_keep_a_majority",
-		replacements: []replacement{{"internal/backup/history.go", "[:len(nodeIDs)/2+1]", ""}},
-		tests:        []testName{{"internal/backup", "TestPlanFromSurvey_KeepsTheWritesOfEachHistory"}},
-	},
-	{
-		name:         "running_store_asks_no_node",
-		replacements: []replacement{{"internal/node/store.go", "s.startJob(s.pollTopologies)", ""}},
-		tests:        []testName{nameSimulationTest("TestRecover_FencesRunningNodesThroughASingleLink")},
-	},
-	{
-		name:         "lost_node_in_routing",
-		replacements: []replacement{{"internal/server/view.go", "slices.Contains(topology.LostStoreIds, descriptor.StoreId)", "false"}},
-		tests:        []testName{nameSimulationTest("TestRecover_RoutesNoClientToLostNodes")},
-	},
-	{
-		name:         "survivor_outranks_newer_backup",
-		replacements: []replacement{{"internal/backup/source.go", "!chosen.isBackup {", "chosen.Status != nil {"}},
-		tests:        []testName{nameSimulationTest("TestRecover_UsesTheMoreRecentOfBackupAndSurvivors/backup")},
-	},
-	{
 		name:         "unloaded_log_is_not_reported",
 		replacements: []replacement{{"internal/node/damage.go", "LastIndex: stored.LastIndex, LastTerm: lastTerm", "LastTerm: 0 * lastTerm"}},
 		tests:        []testName{nameSimulationTest("TestRecover_LeavesOnlyTheShardWhoseMostRecentLogIsDamaged/unloaded")},
-	},
-	{
-		name:         "discovery_takes_first_routing",
-		replacements: []replacement{{"internal/discovery/discovery.go", "answer.GetVersion() > routing.Version", "false"}},
-		tests:        []testName{nameSimulationTest("TestRecover_RoutesNoClientToLostNodes")},
-	},
-	{
-		name:         "fence_before_scratch_check",
-		replacements: []replacement{{"internal/backup/scratch.go", "shard.source.sizeBytes > usage.AvailBytes {", "false {"}, {"internal/backup/scratch.go", "size := int64(shard.source.sizeBytes)", "size := int64(0)"}},
-		tests:        []testName{nameSimulationTest("TestRecover_FencesNothingIfAShardExceedsTheScratchDirectory")},
-	},
-	{
-		name:         "fence_without_check",
-		replacements: []replacement{{"internal/backup/fence.go", "return node.CheckRecoveryTopology(ctx, newRequest(descriptor))", "return nil, nil"}},
-		tests:        []testName{nameSimulationTest("TestRecover_FencesNothingUnlessEverySurvivorAgrees")},
 	},
 }

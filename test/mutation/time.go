@@ -8,17 +8,17 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 var timeMutations = []mutation{
 	{
 		name:         "restore_drops_expiry_delays",
-		replacements: []replacement{{"internal/backup/expiry_delay.go", "delay.EndTimeMs > source.ShardTimeMs", "false"}},
+		replacements: []replacement{{"internal/backup/install.go", "delay.EndTimeMs > source.ShardTimeMs", "false"}},
 		tests:        []testName{{"internal/backup", "TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource"}},
 	},
 	{
 		name:         "recover_ignores_lost_clocks",
-		replacements: []replacement{{"internal/backup/recover.go", "conditions, lastExpiryMs}", "conditions, 0 * lastExpiryMs}"}},
+		replacements: []replacement{{"internal/recovery/expiry_delay.go", "return expiries.lastMs, err", "return 0, err"}},
 		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks")},
 	},
 	{
 		name:         "recover_revives_expired_record",
-		replacements: []replacement{{"internal/backup/expiry_delay.go", "wait > 0 &&", "false &&"}},
+		replacements: []replacement{{"internal/recovery/expiry_delay.go", "wait > 0 {", "false {"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RevivesNoRecordWhoseExpiryTheSurvivorsHaveMissed")},
 	},
 	{

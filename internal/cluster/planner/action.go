@@ -71,8 +71,7 @@ func (p *Planner) StartActions() []Action {
 	learnerCounts := p.countLearners()
 	for _, id := range p.unsettled {
 		shard := &p.shards[id]
-		// Any step could erase or replace the only copy of a write, so the shard waits for a repeated recovery.
-		if shard.isBusy || shard.hasTwoHistories() {
+		if shard.isBusy {
 			continue
 		}
 		action, found := p.planShard(id, learnerCounts)
@@ -100,7 +99,7 @@ func (p *Planner) planNode(node *nodeState) (Kind, bool) {
 	case nodev1.NodeStatus_STATE_ACTIVE:
 		return SetTopology, node.topologyVersion < p.plan.Topology.Version
 	default:
-		return EraseStore, p.canEraseStore(node) && len(p.listUnverifiedShards(node)) == 0
+		return EraseStore, p.canEraseStore(node)
 	}
 }
 

@@ -58,19 +58,13 @@ func (p *Planner) canEraseStore(node *nodeState) bool {
 		return false
 	}
 	for id := range p.shards {
-		// A repeated recovery may have installed its copy of the store on too few voters.
-		if shard := &p.shards[id]; FindMember(shard.membership, node.descriptor.Id) != nil || node.status.IsFenced && !shard.report.HasConfirmedLeader() {
+		if FindMember(p.shards[id].membership, node.descriptor.Id) != nil {
 			return false
 		}
 	}
-	return !node.omitsReplicas && !p.mayHaveUniqueWrites(node)
+	return !p.isKept(node)
 }
 
-func (p *Planner) mayHaveUniqueWrites(node *nodeState) bool {
-	return CheckFencedWrites(p.plan.Topology, node.descriptor, node.status, func(shardID uint32) ShardReport {
-		if int(shardID) >= len(p.shards) {
-			return ShardReport{}
-		}
-		return ShardReport{Membership: p.shards[shardID].membership, Replicas: p.shards[shardID].report.Replicas}
-	}) != nil
+func (p *Planner) isKept(node *nodeState) bool {
+	return CheckErasure(p.plan.Topology, node.descriptor, node.status) != nil
 }

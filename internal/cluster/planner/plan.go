@@ -38,8 +38,6 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	formatVersion, reservedVersion := p.proposeFormatVersions()
 	hasChanged = hasChanged || formatVersion != p.plan.Topology.FormatVersion || reservedVersion != p.plan.Topology.ReservedFormatVersion
 	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
-	unsurveyed, fencedIDs := p.proposeUnsurveyedStores()
-	hasChanged = hasChanged || !unsurveyed.EqualVT(p.plan.Topology.Unsurveyed)
 	var finished []uint32
 	exchanged := make(map[uint32]*nodev1.Placement)
 	if !now.Before(p.nextPublishTime) {
@@ -62,8 +60,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	p.nextPublishTime = now.Add(publishDelayPerNode * time.Duration(len(descriptors)))
 	plan := p.plan.CloneVT()
 	plan.Topology.Version++
-	plan.Topology.Nodes, plan.Topology.Unsurveyed = descriptors, unsurveyed
-	AddLostStores(plan.Topology, fencedIDs)
+	plan.Topology.Nodes = descriptors
 	plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = formatVersion, reservedVersion
 	if hasFormerStores(descriptors) {
 		plan.Topology.ValidReplicas = p.proposeValidReplicas()
@@ -127,9 +124,7 @@ func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescrip
 		node, next := p.nodes[current.Id], current.CloneVT()
 		p.adoptStore(node, next)
 		node.recordEvidence(next)
-		// A store that a recovery declared lost never returns, and its shards may refuse writes until it is replaced.
-		isLost := node.status == nil && slices.Contains(p.plan.Topology.LostStoreIds, current.StoreId)
-		isOverdue := !node.downSince.IsZero() && (isLost || now.Sub(node.downSince) >= p.replacementDelay)
+		isOverdue := !node.downSince.IsZero() && now.Sub(node.downSince) >= p.replacementDelay
 		switch {
 		case current.State == nodev1.NodeDescriptor_STATE_DEAD && node.isActive():
 			next.State = nodev1.NodeDescriptor_STATE_ACTIVE

@@ -47,14 +47,9 @@ type nodeState struct {
 	descriptor *nodev1.NodeDescriptor
 	// status is the latest result, nil if that failed or was not from this node.
 	status *nodev1.NodeStatus
-	// omitsReplicas is true if status was requested without its replicas.
-	omitsReplicas bool
 	// isCurrent is true if the descriptor's store ID has not changed since
 	// status was requested.
 	isCurrent bool
-	// hasMissedRecovery is true if status precedes a topology that may fence the store. Its replicas may
-	// belong to another history, so none is erased or replaced, and their memberships do not count.
-	hasMissedRecovery bool
 	// lastReady is the latest result in which the node was ready, so that its disk was no old copy.
 	lastReady *nodev1.NodeStatus
 	// full is the latest result with replicas, while the node serves.
@@ -76,7 +71,7 @@ type nodeState struct {
 }
 
 func (n *nodeState) isServing() bool {
-	return n != nil && IsServing(n.descriptor, n.status) && !n.hasMissedRecovery
+	return n != nil && IsServing(n.descriptor, n.status)
 }
 
 // isActive excludes a node that is about to exit.
@@ -182,12 +177,10 @@ func (p *Planner) setPlan(plan *adminv1.Plan, now time.Time) {
 func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	previous, wasServing := node.status, node.isServing()
 	node.status, node.isCurrent = poll.Status, poll.Node.StoreId == node.descriptor.StoreId
-	node.omitsReplicas = poll.OmitReplicas
 	if poll.Status != nil && CheckIdentity(p.plan.Topology, poll.Node.Id, poll.Status) != nil {
 		node.status = nil
 	}
 	node.topologyVersion = node.status.GetTopologyVersion()
-	node.hasMissedRecovery = hasMissedRecovery(p.plan.Topology, node.status) || HasOtherHistory(p.plan.Topology, node.status)
 	if node.awaitedPoll != 0 && poll.Round >= node.awaitedPoll {
 		node.isBusy, node.awaitedPoll = false, 0
 	}
@@ -208,7 +201,7 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 	p.observeLoad(node)
 	hasChanged := (previous == nil) != (node.status == nil) || previous.GetState() != node.status.GetState() ||
 		previous.GetNode().GetStoreId() != node.status.GetNode().GetStoreId() || wasServing != node.isServing()
-	if hasChanged || node.damage != nil && !p.mayHaveUniqueWrites(node) {
+	if hasChanged || node.damage != nil && !p.isKept(node) {
 		p.nextFullRound = 0
 	}
 	return hasChanged || node.isServing() && !poll.OmitReplicas

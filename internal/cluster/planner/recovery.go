@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,11 +18,22 @@ func IsSuperseded(planVersion, topologyVersion uint64) bool {
 	return topologyVersion > planVersion+RecoveryGap/2
 }
 
-// hasMissedRecovery reports whether status, which may be nil, has a topology from before a recovery that topology includes.
-// An earlier release raises the version only if it replaces the metadata group.
-func hasMissedRecovery(topology *nodev1.Topology, status *nodev1.NodeStatus) bool {
-	version := status.GetTopologyVersion()
-	return IsSuperseded(version, topology.Version) || version < topology.Version && slices.Contains(topology.LostStoreIds, status.GetNode().GetStoreId())
+// CheckErasure returns an error if status, which may be nil, comes from a damaged store that a recovery has fenced. That
+// store may hold the last copy of a write, so only an operator erases it. It may have lost its ID, and not know of the fence.
+func CheckErasure(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) error {
+	if status.GetState() != nodev1.NodeStatus_STATE_DAMAGED || !nodev1.IsLostStoreProblem(status.Problem) &&
+		!slices.Contains(topology.LostStoreIds, status.GetNode().GetStoreId()) && !slices.Contains(topology.LostStoreIds, descriptor.GetStoreId()) {
+		return nil
+	}
+	return errors.New("the store is kept, because a recovery has fenced it and it may have writes that the cluster lacks. " +
+		"To rebuild the node, move its data directory aside and start it empty")
+}
+
+// ListErasableStores returns the stores of a node whose volumes may be erased with the store that it reports.
+func ListErasableStores(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor) []uint64 {
+	return slices.DeleteFunc(append([]uint64{descriptor.StoreId}, descriptor.FormerStoreIds...), func(storeID uint64) bool {
+		return slices.Contains(topology.LostStoreIds, storeID)
+	})
 }
 
 // CheckPlanIsCurrent returns an error if a node has a topology that supersedes the plan. The caller must

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -68,22 +67,6 @@ func (r *ShardReport) HasConfirmedLeader() bool {
 	return HasMajority(r.Membership, func(member *nodev1.Member) bool {
 		return r.FindReplica(member).GetTerm() == r.Leader.Status.Term
 	})
-}
-
-// HasOnlyDamagedVoters reports whether some voter is damaged, and none that has reported is intact. It omits
-// a voter that is behind the tables of every damaged one, because that may need a snapshot, which they cannot send.
-func (r *ShardReport) HasOnlyDamagedVoters() bool {
-	var flushedIndexes, intactIndexes []uint64
-	for _, member := range r.Membership.GetMembers() {
-		switch replica := r.FindReplica(member); {
-		case replica == nil || member.Learner:
-		case replica.Damage == "":
-			intactIndexes = append(intactIndexes, replica.AppliedIndex)
-		default:
-			flushedIndexes = append(flushedIndexes, replica.FlushedIndex)
-		}
-	}
-	return len(flushedIndexes) > 0 && (len(intactIndexes) == 0 || slices.Max(intactIndexes) < slices.Min(flushedIndexes))
 }
 
 // HasMajority reports whether more than half of the voters satisfy predicate.

@@ -50,7 +50,7 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 	}
 	switch {
 	case reported.StoreId == next.StoreId:
-	case isUnreadableLostStore(p.plan.Topology, next, node.status):
+	case p.isKept(node):
 		// The descriptor's store ID may be the only evidence that the directory is that of a lost store.
 		return
 	case !isNewStore && p.isRemovedEverywhere(next.Id, reported.StoreId):

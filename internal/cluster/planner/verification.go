@@ -8,9 +8,8 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// A fenced store can be intact while every voter of one of its shards has damage that nothing has read yet.
-// So the store is erased only after the leader of each of its shards has computed a checksum, which reads every record.
-// A lower replica count also erases replicas without copying one, so it waits for the checksum of a replica that stays.
+// A lower replica count erases replicas without copying one, while those that stay may have damage that nothing has read yet.
+// So it waits for the checksum of a replica that stays, which reads every record.
 
 // verification is the state of one shard's VerifyShard actions.
 type verification struct {
@@ -31,16 +30,6 @@ func (v *verification) finishAction(succeeded bool) {
 	} else {
 		v.failureCount++
 	}
-}
-
-// listUnverifiedShards requires node.damage. Of the damaged stores, only a fenced one lists replicas.
-func (p *Planner) listUnverifiedShards(node *nodeState) (shardIDs []uint32) {
-	for _, replica := range node.status.Replicas {
-		if id := replica.ShardId; id != keyspace.MetadataShard && int(id) < len(p.shards) && p.shards[id].verification.passedRound <= node.damage.round {
-			shardIDs = append(shardIDs, id)
-		}
-	}
-	return shardIDs
 }
 
 func (p *Planner) isReducing(id uint32) bool {
@@ -71,9 +60,6 @@ func (p *Planner) trackReductions() (shardIDs []uint32) {
 
 // selectCheckedNode returns an active voter's node that a reduction keeps, or else the leader's.
 func (p *Planner) selectCheckedNode(id uint32) uint32 {
-	if !p.isReducing(id) {
-		return p.shards[id].leaderID
-	}
 	activeIDs := slices.DeleteFunc(slices.Clone(p.getDesiredNodes(id)), func(nodeID uint32) bool {
 		return !p.nodes[nodeID].isActive() || !p.hasVoters(&p.shards[id], []uint32{nodeID})
 	})
@@ -101,11 +87,6 @@ func (s *shardState) rankCheckedNode(nodeID uint32) int {
 // comes first, and a retry takes no node that such a shard awaits, so failures starve no other shard.
 func (p *Planner) startVerifications() (actions []Action) {
 	shardIDs := p.trackReductions()
-	for _, descriptor := range p.plan.Topology.Nodes {
-		if node := p.nodes[descriptor.Id]; p.canEraseStore(node) {
-			shardIDs = append(shardIDs, p.listUnverifiedShards(node)...)
-		}
-	}
 	if len(shardIDs) == 0 {
 		return nil
 	}

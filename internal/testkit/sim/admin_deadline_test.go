@@ -21,6 +21,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -321,14 +322,14 @@ func TestAdminBackup_WaitsForALeader(t *testing.T) {
 	})
 }
 
-func TestAdminRecover_WaitsForSilentNodesAndRefusesALostOneThatAnswersLate(t *testing.T) {
+func TestAdminRecover_WaitsForSilentAndStartingNodes(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		s.hideFromAdmin(s.nodes[:3]...)
 		s.requireSuccessAfterOutage(s.healNetwork, func(ctx context.Context) error {
-			recovery, err := backup.PlanRecovery(ctx, admin, backup.RecoveryOptions{})
-			if err == nil && len(recovery.Shards) > 0 {
-				return fmt.Errorf("the plan recovers %v", recovery.Shards)
+			result, err := recovery.Plan(ctx, admin, recovery.Options{})
+			if err == nil && len(result.Shards) > 0 {
+				return fmt.Errorf("the plan recovers %v", result.Shards)
 			}
 			return err
 		})
@@ -342,7 +343,9 @@ func TestAdminRecover_WaitsForSilentNodesAndRefusesALostOneThatAnswersLate(t *te
 			}
 			s.startNodes()
 		})()
-		_, err := backup.PlanRecovery(s.newAdminContext(), admin, backup.RecoveryOptions{LostNodeIDs: []uint32{1, 2, 3}})
-		require.ErrorContains(s.t, err, "is named as lost, but is running")
+		result, err := recovery.Plan(s.newAdminContext(), admin, recovery.Options{})
+		require.NoError(s.t, err)
+		require.Empty(s.t, result.Shards)
+		require.Empty(s.t, result.SkippedShards)
 	})
 }

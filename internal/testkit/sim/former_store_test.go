@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -291,9 +291,9 @@ func (m *monitor) forgetLeaders() {
 func (s *simulation) recoverFromReplicas() {
 	s.monitor.forgetLeaders()
 	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
-		recovery, err := backup.Recover(ctx, admin, backup.RecoveryOptions{}, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
+		result, err := runRecovery(ctx, admin, recovery.SourceOptions{})
 		require.NoError(s.t, err)
-		require.NotEmpty(s.t, recovery.Shards)
+		require.NotEmpty(s.t, result.Shards)
 		return nil
 	}))
 }

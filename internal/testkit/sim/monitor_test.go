@@ -21,6 +21,8 @@ const (
 type shardTerm struct {
 	shard uint32
 	term  uint64
+	// historyNumber tells the terms after a recovery from the earlier ones.
+	historyNumber uint64
 }
 
 // monitor polls every node during the whole run. It checks invariants of the
@@ -117,7 +119,7 @@ func (m *monitor) observeStatus(machine *simNode, current *process, status *node
 		if !replica.IsLeader {
 			continue
 		}
-		key := shardTerm{replica.ShardId, replica.Term}
+		key := shardTerm{replica.ShardId, replica.Term, replica.Membership.GetHistoryNumber()}
 		if other, found := m.leaders[key]; found && other != replica.ReplicaId {
 			s.reportViolation("replicas %d and %d both lead shard %d in term %d", other, replica.ReplicaId, key.shard, key.term)
 		}
@@ -150,11 +152,10 @@ func (m *monitor) allowDamage(machine *simNode) {
 	m.damagedNodes[machine] = true
 }
 
-// allowRecovery lets the stores of lost be fenced, and the recovered shards repeat terms and start with few voters.
+// allowRecovery lets the stores of lost be fenced, and the recovered shards start with few voters.
 func (m *monitor) allowRecovery(lost ...*simNode) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	clear(m.leaders)
 	m.restoredVersions = map[uint32]uint64{}
 	for _, machine := range lost {
 		m.damagedNodes[machine] = true

@@ -9,7 +9,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -28,13 +27,8 @@ func TestRecover_LeavesNoChecksumOfTheReplacedReplica(t *testing.T) {
 		}
 		require.NoError(s.t, getChecksum())
 
-		s.crashNodes(simdisk.ProcessCrash, lost...)
-		s.monitor.allowRecovery(lost...)
+		s.loseMajority(lost...)
 		require.NoError(s.t, s.recoverShards(admin, lost...))
 		require.Error(s.t, getChecksum())
-		for _, machine := range lost {
-			machine.restartEmpty()
-		}
-		s.waitUntilHealthy()
 	})
 }

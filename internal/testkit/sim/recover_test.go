@@ -4,126 +4,188 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
-	"github.com/dorellpay/onelog/internal/transport"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// loseMajority replaces the disks of machines, which stay down, and suspends the invariants that a recovery breaks.
-func (s *simulation) loseMajority(machines ...*simNode) {
-	for _, machine := range machines {
-		machine.loseDisk()
-	}
+func TestRecover_InstallsAVoterOnEveryNodeOfThePlacement(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		key := s.getKey(testedShard, "key")
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.replaceMachines(s.nodes[1:]...)
+		result, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
+		require.Len(s.t, result.Shards, s.options.shardCount+1)
+		for _, report := range s.requireAdminClient(s.adminDialer.Dial).TakeSurvey(s.ctx).Shards {
+			require.Len(s.t, report.Membership.Members, len(s.nodes))
+			require.Len(s.t, report.Replicas, len(s.nodes))
+			require.Equal(s.t, result.HistoryNumber, report.Membership.Version, "the controller has changed the members")
+		}
+		s.requireLinearizableValue(key, "old", s.nodes...)
+		s.applyOnAny(newPut(key, "new"), s.nodes...)
+	})
+}
+
+// The second recovery sees no membership, and takes the shard from a backup that precedes the first.
+func TestHistoryNumber_ChangesWithEachRecoveryAndWithNoRebuild(t *testing.T) {
+	runIdleCluster(t, newSpareNodeOptions(), func(s *simulation) {
+		shard, _ := s.selectReplicaNodes(3, 2)
+		options, previous := recovery.SourceOptions{Backup: s.createBackup()}, s.getHistoryNumber(shard)
+		require.Zero(s.t, previous)
+		for _, lostCount := range []int{2, 3, 1} {
+			var lost []*simNode
+			for _, nodeID := range s.waitUntilBalanced().topology.Shards[shard].NodeIds[:lostCount] {
+				lost = append(lost, s.nodes[nodeID-1])
+			}
+			for _, machine := range lost {
+				machine.restartEmpty()
+			}
+			s.monitor.allowRecovery(lost...)
+			_, err := s.recoverWithOptions(options)
+			require.NoError(s.t, err)
+			s.waitUntilHealthy()
+			actual := s.getHistoryNumber(shard)
+			require.Equal(s.t, lostCount > 1, actual > previous, "history number %d follows %d", actual, previous)
+			require.GreaterOrEqual(s.t, actual, previous)
+			previous = actual
+		}
+	})
+}
+
+// condemnStores damages the stores of machines as a whole, and leaves their nodes running.
+func (s *simulation) condemnStores(machines ...*simNode) {
 	s.monitor.allowRecovery(machines...)
-}
-
-func (s *simulation) recoverShards(admin *cluster.Client, lost ...*simNode) error {
-	return runRecovery(s.newAdminContext(), admin, lost)
-}
-
-func runRecovery(ctx context.Context, admin *cluster.Client, lost []*simNode) error {
-	var options backup.RecoveryOptions
-	for _, machine := range lost {
-		options.LostNodeIDs = append(options.LostNodeIDs, machine.id)
+	s.crashNodes(simdisk.ProcessCrash, machines...)
+	for _, machine := range machines {
+		require.NoError(s.t, disk.WriteFile(machine.getDisk().Mount(), machine.getDataPath("damaged"), 1, []byte("injected: corrupt data")))
+		machine.startProcess()
 	}
-	_, err := backup.Recover(ctx, admin, options, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}, nil)
-	return err
 }
 
-// startDelayedRecovery returns once a recovery waits to call method on any of recipients. finish ends the delay.
-func (s *simulation) startDelayedRecovery(method string, recipients, lost []*simNode) (finish func() error) {
-	return s.startCancelableRecovery(s.newAdminContext(), method, recipients, lost)
-}
+func TestRecover_NeedsThreeVotersAndTakesNoWriteUntilTheQuorumIsThree(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		damaged, key := s.nodes[2:], s.getKey(testedShard, "key")
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.condemnStores(damaged...)
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		require.ErrorContains(s.t, s.recoverShards(admin), "can take a voter, expected at least 3")
+		require.Empty(s.t, admin.TakeSurvey(s.ctx).Topology.LostStoreIds)
 
-// startCancelableRecovery is startDelayedRecovery for a command that the end of ctx kills.
-func (s *simulation) startCancelableRecovery(ctx context.Context, method string, recipients, lost []*simNode) (finish func() error) {
-	isWaiting, isReleased, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	reportWaiting := sync.OnceFunc(func() { close(isWaiting) })
-	admin := s.requireAdminClient(func(address string) (*grpc.ClientConn, error) {
-		delayCall := func(calledMethod string) {
-			if calledMethod == method && slices.ContainsFunc(recipients, func(machine *simNode) bool { return machine.getClientAddress() == address }) {
-				reportWaiting()
-				select {
-				case <-isReleased:
-				case <-s.ctx.Done():
+		damaged[0].restartEmpty()
+		result, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
+		require.True(s.t, result.Shards[testedShard].RefusesWrites)
+		s.waitForVoters(s.nodes[0], 3)
+		s.createBackup()
+		s.waitUntil(recoveryTimeout, "a refusal by the leader", func() error {
+			for _, machine := range s.nodes[:3] {
+				response := machine.sendRequest(newPut(key, "new"), time.Second)
+				require.Equal(s.t, outcomeNotApplied, response.Outcome, "%v", response)
+				if response.Error.Reason == request.ReasonNoMajority {
+					return nil
 				}
 			}
-		}
-		return grpc.NewClient("passthrough:///"+address,
-			grpc.WithContextDialer(s.adminDialer.Network.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithUnaryInterceptor(func(ctx context.Context, method string, in, out any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-				delayCall(method)
-				return invoke(ctx, method, in, out, c, options...)
-			}),
-			grpc.WithStreamInterceptor(func(ctx context.Context, stream *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer,
-				options ...grpc.CallOption,
-			) (grpc.ClientStream, error) {
-				delayCall(method)
-				return open(ctx, stream, c, method, options...)
-			}))
+			return fmt.Errorf("no node leads shard %d", testedShard)
+		})
+		s.requireLinearizableValue(key, "old", s.nodes[:3]...)
+		damaged[1].restartEmpty()
+		s.waitForVoters(s.nodes[0], 4)
+		s.applyOnAny(newPut(key, "new"), s.nodes[:4]...)
+		damaged[2].restartEmpty()
 	})
-	s.goroutines.Go(func() { result <- runRecovery(ctx, admin, lost) })
-	s.waitForEvent(isWaiting, "a call of "+method)
-	time.Sleep(2 * transport.ResponseTimeout) // The calls that are not delayed finish.
-	return func() error {
-		close(isReleased)
-		return <-result
+}
+
+// Half of the nodes are damaged, so the controller moves nothing.
+func TestRecover_PlacesAShardOnOtherNodesIfItsOwnAreDamaged(t *testing.T) {
+	for _, metadataCount := range []int{0, 5} {
+		t.Run(fmt.Sprint(metadataCount), func(t *testing.T) {
+			runIdleCluster(t, newFleetOptions(10), func(s *simulation) {
+				shard, damaged := s.selectReplicaNodes(5, metadataCount)
+				options := recovery.SourceOptions{Backup: s.createBackup()}
+				s.condemnStores(damaged...)
+				result, err := s.recoverWithOptions(options)
+				require.NoError(s.t, err)
+				recovered := result.Shards[slices.IndexFunc(result.Shards, func(other recovery.Shard) bool { return other.ShardID == shard })]
+				require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+					plan, err := admin.GetPlan(ctx, &adminv1.GetPlanRequest{})
+					if err == nil {
+						require.Subset(s.t, plan.Topology.Shards[shard].NodeIds, recovered.NodeIDs)
+					}
+					return plan, err
+				}))
+				s.applyOnAny(newPut(s.getKey(shard, "key"), "value"), s.getOtherNodes(damaged...)...)
+				s.createBackup()
+				s.replaceMachines(damaged...)
+			})
+		})
 	}
 }
 
-func (s *simulation) waitForVoters(machine *simNode, expectedCount int) {
-	s.waitUntil(recoveryTimeout, fmt.Sprint(expectedCount, " voters in every data shard"), func() error {
-		for _, shard := range s.listDataShards() {
-			replica := findReplica(machine.requireStatus(), shard)
-			if members := replica.GetMembership().GetMembers(); len(members) != expectedCount || slices.ContainsFunc(members, (*nodev1.Member).GetLearner) {
-				return fmt.Errorf("shard %d has %v", shard, replica)
-			}
-		}
-		return nil
-	})
-}
-
-// If the first recovery could continue, its membership would get a majority beside parts of the second one's.
-func TestRecover_ThatAnotherOneHasBegunAfterInstallsNothing(t *testing.T) {
-	runIdleCluster(t, newOptions(), func(s *simulation) {
-		survivors, lost := s.nodes[:2], s.nodes[2:]
+// The metadata group keeps three of five voters, which cannot elect a leader after a reboot.
+func TestRecover_NamesTrustDisksIfTheMetadataGroupWaits(t *testing.T) {
+	runIdleCluster(t, newSpareNodeOptions(), func(s *simulation) {
+		_, lost := s.selectReplicaNodes(2, 2)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
 		s.loseMajority(lost...)
-		finishFirst := s.startDelayedRecovery(nodev1.Node_InstallSnapshot_FullMethodName, survivors[:1], lost)
-		finishSecond := s.startDelayedRecovery(nodev1.Node_SetRecoveryTopology_FullMethodName, survivors, lost)
-		require.ErrorContains(s.t, finishFirst(), "another recover command has begun")
-		require.NoError(s.t, finishSecond())
 		s.startNodes()
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		require.ErrorContains(s.t, s.recoverShards(admin), "onelog trust-disks")
+		_, err := admin.TrustDisksUntilLed(s.newAdminContext(), admin.TakeSurvey(s.ctx), []uint32{0})
+		require.NoError(s.t, err)
+		require.NoError(s.t, s.recoverShards(admin))
 	})
 }
 
-// The monitor reports a store that is fenced.
-func TestRecover_FencesNoStoreThatHasReturnedSinceThePlan(t *testing.T) {
-	runIdleCluster(t, newOptions(), func(s *simulation) {
-		survivors, lost := s.nodes[:2], s.nodes[2:]
-		s.crashNodes(simdisk.ProcessCrash, lost...)
-		finish := s.startDelayedRecovery(nodev1.Node_SetRecoveryTopology_FullMethodName, survivors, lost)
-		s.startNodes()
-		s.waitUntilHealthy()
-		require.ErrorContains(s.t, finish(), "is named as lost, but is running")
+// No peer can confirm the survivor's address.
+func TestRecover_ServesOnASoleSurvivorThatHasRestarted(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint(restartsAgain), func(t *testing.T) {
+			runIdleCluster(t, newOptions(), func(s *simulation) {
+				survivor, lost, key := s.nodes[0], s.nodes[1:], s.getKey(testedShard, "key")
+				s.applyOnAny(newPut(key, "old"), s.nodes...)
+				time.Sleep(time.Second)
+				s.loseMajority(lost...)
+				survivor.crashProcess(simdisk.PowerLoss)
+				survivor.startProcess()
+				require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+				if restartsAgain {
+					survivor.crashProcess(simdisk.PowerLoss)
+					survivor.startProcess()
+				}
+				s.requireLinearizableValue(key, "old", s.nodes...)
+			})
+		})
+	}
+}
 
-		require.ErrorContains(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-			return admin.FenceStores(ctx, &adminv1.FenceStoresRequest{StoreIds: []uint64{lost[0].requireStatus().Node.StoreId}})
-		}), "node 3 is named as lost, but is running")
+func TestRecover_InstallsNothingOnAFullSurvivor(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		full, lost, key := s.nodes[0], s.nodes[2:], s.getKey(testedShard, "key")
+		full.fillDisk(32 << 10)
+		time.Sleep(5 * time.Second)
+		status := full.requireStatus()
+		require.Less(s.t, status.FreeBytes, status.ReserveBytes)
+		s.applyOnAny(newPut(key, "new"), s.nodes...)
+		time.Sleep(time.Second)
+		s.loseMajority(lost...)
+		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+		s.requireLinearizableValue(key, "new", s.nodes[1:]...)
+		full.restoreDiskSpace()
 	})
 }
 
@@ -139,54 +201,6 @@ func TestInstallSnapshot_WithoutAConditionReplacesNoReplica(t *testing.T) {
 		})
 		require.Equal(s.t, codes.Aborted, status.Code(err), "%v", err)
 		require.Equal(s.t, findReplica(before, testedShard).ReplicaId, findReplica(machine.requireStatus(), testedShard).ReplicaId)
-	})
-}
-
-func TestRecover_TakesNoWriteUntilTheQuorumIsThree(t *testing.T) {
-	runIdleCluster(t, newOptions(), func(s *simulation) {
-		survivors, lost, key := s.nodes[:2], s.nodes[2:], s.getKey(testedShard, "key")
-		s.applyOnAny(newPut(key, "old"), s.nodes...)
-		time.Sleep(time.Second)
-		s.loseMajority(lost...)
-		admin := s.requireAdminClient(s.adminDialer.Dial)
-		require.NoError(s.t, s.recoverShards(admin, lost...))
-		for index, replacement := range lost[:2] {
-			s.waitForVoters(survivors[0], len(survivors)+index)
-			_, err := backup.Create(s.newAdminContext(), admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}, nil)
-			require.NoError(s.t, err)
-			s.waitUntil(recoveryTimeout, "a refusal by the leader", func() error {
-				for _, machine := range s.nodes[:len(survivors)+index] {
-					response := machine.sendRequest(newPut(key, "new"), time.Second)
-					require.Equal(s.t, outcomeNotApplied, response.Outcome, "%v", response)
-					if response.Error.Reason == request.ReasonNoMajority {
-						return nil
-					}
-				}
-				return fmt.Errorf("no node leads shard %d", testedShard)
-			})
-			require.Equal(s.t, "old", string(s.applyOnAny(newGet(key, linearizable), s.nodes...).Results[0].Value))
-			replacement.startProcess()
-		}
-		s.applyOnAny(newPut(key, "new"), s.nodes[:4]...)
-		s.waitForVoters(survivors[0], 4)
-		s.startNodes()
-	})
-}
-
-// The replacement delay is longer than the simulation.
-func TestRecover_BecomesWritableOnSpareNodesWithoutAnOperator(t *testing.T) {
-	options := newOptions()
-	options.nodeCount = 7
-	runIdleCluster(t, options, func(s *simulation) {
-		admin := s.requireAdminClient(s.adminDialer.Dial)
-		var lost []*simNode
-		for _, nodeID := range admin.GetTopology().Shards[testedShard].NodeIds[:3] {
-			lost = append(lost, s.nodes[nodeID-1])
-		}
-		s.loseMajority(lost...)
-		require.NoError(s.t, s.recoverShards(admin, lost...))
-		s.applyOnAny(newPut(s.getKey(testedShard, "key"), "value"), s.getOtherNodes(lost...)...)
-		s.startNodes()
 	})
 }
 

@@ -10,6 +10,13 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
+// loseMajorityWithClocks gives the machines that replace lost ones a survivor's clock, so that no node keeps the lost time.
+func (s *simulation) loseMajorityWithClocks(lost ...*simNode) {
+	s.loseMajority(lost...)
+	survivors := s.getOtherNodes(lost...)
+	setClocks(time.Duration(survivors[len(survivors)-1].clockOffset.Load()), lost...)
+}
+
 func TestTTL_IsNotShortenedByARecoveryAmongLaterClocks(t *testing.T) {
 	for name, drains := range map[string]bool{"late majority is lost": false, "late majority was drained": true} {
 		t.Run(name, func(t *testing.T) {
@@ -32,10 +39,8 @@ func TestTTL_IsNotShortenedByARecoveryAmongLaterClocks(t *testing.T) {
 						s.drainAndWait(voters[0])
 						lost = voters[1:4]
 					}
-					s.loseMajority(lost...)
-					// The monitor must forget a surviving leader after that has stepped down, because the metadata group's terms begin again.
+					s.loseMajorityWithClocks(lost...)
 					time.Sleep(5 * time.Second)
-					s.monitor.allowRecovery()
 					require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
 				})
 			})
@@ -53,9 +58,8 @@ func TestTTL_IsNotShortenedByARecoveryWithAnUnstoredClockLead(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		s.requireFullTTL(func() {
 			time.Sleep(time.Second)
-			s.loseMajority(lost...)
+			s.loseMajorityWithClocks(lost...)
 			time.Sleep(5 * time.Second)
-			s.monitor.allowRecovery()
 			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
 		})
 	})
@@ -70,14 +74,13 @@ func TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks(t *test
 		time.Sleep(2 * time.Second)
 		s.requireFullTTL(func() {
 			time.Sleep(time.Second)
-			s.loseMajority(lost...)
+			s.loseMajorityWithClocks(lost...)
 			for _, machine := range survivors {
 				machine.crashProcess(simdisk.ProcessCrash)
 				removePath("/clock-leads")(s.t, machine, "")
 				machine.startProcess()
 				time.Sleep(3 * time.Second)
 			}
-			s.monitor.allowRecovery()
 			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
 		})
 	})
@@ -105,9 +108,8 @@ func TestRecover_RevivesNoRecordAndDelaysExpiriesOnlyUntilTheEarlierTTLsEnd(t *t
 					require.Empty(s.t, s.readValue(expiredKey))
 					requireReplay = s.applyPayment()
 					time.Sleep(time.Second)
-					s.loseMajority(lost...)
+					s.loseMajorityWithClocks(lost...)
 					time.Sleep(5 * time.Second)
-					s.monitor.allowRecovery()
 					require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
 					require.Empty(s.t, s.readValue(expiredKey))
 					s.startNodes()
@@ -145,7 +147,7 @@ func TestRecover_RevivesNoRecordWhoseExpiryTheSurvivorsHaveMissed(t *testing.T) 
 				}
 				time.Sleep(6 * time.Second)
 				require.Empty(s.t, s.readValue(key))
-				s.loseMajority(lost...)
+				s.loseMajorityWithClocks(lost...)
 				for _, machine := range survivors {
 					machine.startProcess()
 				}

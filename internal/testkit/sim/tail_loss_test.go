@@ -151,8 +151,7 @@ func TestRecover_ServesFromSurvivorsWithDamagedLastFrames(t *testing.T) {
 					machine.startProcess()
 				}
 				time.Sleep(5 * time.Second)
-				_, err := s.recoverWithOptions(newRecoveryOptions(lost...))
-				require.NoError(s.t, err)
+				require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
 				require.Equal(s.t, "earlier", s.readValue(earlierKey))
 				s.startNodes()
 			})

@@ -9,18 +9,8 @@ import (
 // lostStoreProblem is part of the NodeStatus.Problem of a lost store in every release that obeys a fence.
 const lostStoreProblem = "was declared lost by a recovery"
 
-// IsStoppedByFence reports whether the node's store ran until a recovery excluded it, whether or not it can be read now.
-func (x *NodeStatus) IsStoppedByFence() bool {
-	return x.GetState() == NodeStatus_STATE_DAMAGED && IsLostStoreProblem(x.Problem)
-}
-
 // IsLostStoreProblem reports whether the problem of a damaged store is that a recovery has excluded it.
 func IsLostStoreProblem(problem string) bool { return strings.Contains(problem, lostStoreProblem) }
-
-// OmitsLastWrites reports whether the replicas show a release that does not compare the writes of fenced stores.
-func (x *NodeStatus) OmitsLastWrites() bool {
-	return slices.ContainsFunc(x.GetReplicas(), func(replica *ReplicaStatus) bool { return replica.AppliedIndex > 0 && replica.LastWriteIndex == 0 })
-}
 
 // FindValidReplicas returns a shard's entry in ValidReplicas, or nil.
 func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
@@ -40,8 +30,7 @@ func (x *Topology) IsRevoked(shardID uint32, replicaID uint64) bool {
 func (x *Topology) CheckStoreIsCurrent(nodeID uint32, storeID uint64) error {
 	index := slices.IndexFunc(x.Nodes, func(descriptor *NodeDescriptor) bool { return descriptor.Id == nodeID })
 	switch {
-	// A node ID that is not assigned yet was assigned by the lost metadata group.
-	case slices.Contains(x.LostStoreIds, storeID) || nodeID >= x.NextNodeId && index < 0:
+	case x.FencesStore(nodeID, storeID):
 		return fmt.Errorf("store %016x of node %d %s", storeID, nodeID, lostStoreProblem)
 	case index >= 0 && !x.Nodes[index].HasStore(storeID):
 		return fmt.Errorf("old disk: store %016x of node %d was replaced by store %016x", storeID, nodeID, x.Nodes[index].StoreId)
@@ -49,10 +38,27 @@ func (x *Topology) CheckStoreIsCurrent(nodeID uint32, storeID uint64) error {
 	return nil
 }
 
-// FencesStore reports whether a recovery may be the reason for which CheckStoreIsCurrent fails. The topology
-// of a recovery lacks the stores that the lost metadata group has added since. It is false for a nil topology.
+// FencesStore reports whether a recovery has excluded a store. It is false for a nil topology.
 func (x *Topology) FencesStore(nodeID uint32, storeID uint64) bool {
-	return len(x.GetLostStoreIds()) > 0 && x.CheckStoreIsCurrent(nodeID, storeID) != nil
+	// A node ID that is not assigned yet was assigned by the lost metadata group.
+	return slices.Contains(x.GetLostStoreIds(), storeID) || x != nil && nodeID >= x.NextNodeId &&
+		!slices.ContainsFunc(x.Nodes, func(descriptor *NodeDescriptor) bool { return descriptor.Id == nodeID })
+}
+
+// CheckLostNodes returns an error if a node still has a store that "recover --lost-nodes" of an earlier release
+// declared lost. It may be serving behind a partition, or hold writes that only that release can restore.
+func (x *Topology) CheckLostNodes() error {
+	var nodeIDs []uint32
+	for _, descriptor := range x.GetNodes() {
+		if slices.Contains(x.LostStoreIds, descriptor.StoreId) && !slices.Contains(x.AnsweredStoreIds, descriptor.StoreId) {
+			nodeIDs = append(nodeIDs, descriptor.Id)
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf(`the cluster cannot be upgraded, because an earlier release has declared nodes %v lost: start this node with the previous release, `+
+		`start each lost node with an empty data directory or run "onelog node remove" for it, and upgrade once "onelog status --check" passes`, nodeIDs)
 }
 
 // IsDiskFull reports whether the node's free space is below its reserve.

@@ -1,4 +1,4 @@
-package backup
+package recovery
 
 import (
 	"context"
@@ -6,16 +6,18 @@ import (
 	"math"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/dorellpay/onelog/internal/backup"
 )
 
 // scratchSpace limits the concurrent copies to those that fit in a directory.
 type scratchSpace struct {
-	directory Directory
+	directory backup.Directory
 	reserved  *semaphore.Weighted
 }
 
 // newScratchSpace fails if one of the shards does not fit, even alone.
-func newScratchSpace(directory Directory, shards []ShardRecovery) (*scratchSpace, error) {
+func newScratchSpace(directory backup.Directory, shards []Shard) (*scratchSpace, error) {
 	usage, err := directory.FS.GetDiskUsage(directory.Path)
 	if err != nil {
 		return nil, fmt.Errorf("measure the free space of %s: %w", directory.Path, err)
@@ -30,10 +32,10 @@ func newScratchSpace(directory Directory, shards []ShardRecovery) (*scratchSpace
 }
 
 // reserveFile waits for room for a shard's file. releaseFile deletes that file.
-func (s *scratchSpace) reserveFile(ctx context.Context, shard ShardRecovery) (releaseFile func(), err error) {
+func (s *scratchSpace) reserveFile(ctx context.Context, shard Shard) (releaseFile func(), err error) {
 	size := int64(shard.source.sizeBytes)
 	return func() {
-		_ = s.directory.FS.Remove(s.directory.getShardPath(shard.ShardID))
+		_ = s.directory.FS.Remove(s.directory.GetShardPath(shard.ShardID))
 		s.reserved.Release(size)
 	}, s.reserved.Acquire(ctx, size)
 }

@@ -1,11 +1,12 @@
-package backup
+package recovery
 
 import (
 	"context"
-	"io"
+	"fmt"
 	"math"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/snapshot"
@@ -44,8 +45,8 @@ func getClockRange(statuses map[uint32]*nodev1.NodeStatus) (earliestMs, latestMs
 }
 
 // readSourceExpiries reads the records, because the bounds in an applied state include deleted records, and earlier releases omit them.
-func readSourceExpiries(ctx context.Context, source Directory, shardID uint32, latestClockMs uint64) (expiries sourceExpiries, err error) {
-	err = readShardFile(source, shardID, io.Discard, func(receive snapshot.ReceiveFunc) error {
+func readSourceExpiries(ctx context.Context, source backup.Directory, shardID uint32, latestClockMs uint64) (expiries sourceExpiries, err error) {
+	err = source.ReadFile(shardID, func(receive snapshot.ReceiveFunc) error {
 		_, err := snapshot.Read(ctx, receive, nil, func(key, encoded []byte) error {
 			if len(key) < keyspace.PrefixSize || keyspace.GetKind(key) != keyspace.KindData {
 				return nil
@@ -69,33 +70,14 @@ func (e sourceExpiries) computeWait(earliestClockMs uint64) time.Duration {
 }
 
 // waitForDueExpiries returns the last expiry time in source, once no record can return by its installation.
-func (r *Recovery) waitForDueExpiries(ctx context.Context, shard ShardRecovery, source Directory) (lastExpiryMs uint64, err error) {
-	if shard.Source == SourceTopology {
-		return 0, nil
-	}
+func (r *Recovery) waitForDueExpiries(ctx context.Context, shardID uint32, source backup.Directory) (lastExpiryMs uint64, err error) {
 	earliestMs, latestMs := getClockRange(r.survey.Statuses)
-	expiries, err := readSourceExpiries(ctx, source, shard.ShardID, latestMs)
-	// Any entry of a serving copy makes its replacement fail, so a wait could prevent that for good.
-	if wait := time.Until(r.startTime.Add(expiries.computeWait(earliestMs))); err == nil && wait > 0 && !shard.isServing {
+	expiries, err := readSourceExpiries(ctx, source, shardID, latestMs)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", errSourceDamaged, err)
+	}
+	if wait := time.Until(r.startTime.Add(expiries.computeWait(earliestMs))); wait > 0 {
 		err = clock.Sleep(ctx, wait)
 	}
 	return expiries.lastMs, err
-}
-
-// computeExpiryDelays returns one delay that covers those of source and the change to the new voters, or none.
-func (i installation) computeExpiryDelays(source *nodev1.AppliedState) []*nodev1.ExpiryDelay {
-	result := &nodev1.ExpiryDelay{}
-	for _, delay := range source.Membership.GetExpiryDelays() {
-		if delay.EndTimeMs > source.ShardTimeMs {
-			result.DelayMs, result.EndTimeMs = max(result.DelayMs, delay.DelayMs), max(result.EndTimeMs, delay.EndTimeMs)
-		}
-	}
-	if i.lastExpiryMs > source.ShardTimeMs {
-		// No survivor may have measured the lost voters' clocks, so they count as late by the most that agreeing clocks can be.
-		result.DelayMs, result.EndTimeMs = clock.MaxDeviationMs, max(result.EndTimeMs, i.lastExpiryMs)
-	}
-	if result.EndTimeMs == 0 {
-		return nil
-	}
-	return []*nodev1.ExpiryDelay{result}
 }

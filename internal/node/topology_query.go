@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,21 +12,12 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// After a recovery, the stores that it declared lost can still form majorities
-// of the shards' former memberships, and answer with old data. Only the topology
-// tells them. So a store asks every node for a newer one before its replicas take
-// part in Raft, and asks a peer again after each new connection. All nodes are
-// asked, because a lost store may share no shard with any survivor. For the same reason, a
-// running store keeps asking them in turn. It also gives its topology to each lost store that
-// it finds, because that store may know none of the nodes that it can reach.
+// Old copies of stores, and the stores that a recovery has fenced, can still form majorities of the shards'
+// former memberships, and answer with old data. Only the topology tells them. So a store asks every node for a
+// newer one before its replicas take part in Raft, and asks a peer again after each new connection. All nodes are
+// asked, because such a store may share no shard with a current one. A running store keeps asking them in turn.
 
-// followsOtherRecovery reports whether own has the fence of a recovery that newer lacks. A later recovery has
-// then continued with stores that own excludes, and a store with own may have replicas of the other history.
-func followsOtherRecovery(own, newer *nodev1.Topology) bool {
-	return slices.ContainsFunc(own.LostStoreIds, func(storeID uint64) bool { return !slices.Contains(newer.LostStoreIds, storeID) })
-}
-
-// maxCycleGap is longer than a running worker waits, and shorter than a recovery waits for a silent node.
+// maxCycleGap is longer than a running worker waits.
 const maxCycleGap = 2 * idleInterval
 
 // topologyPollInterval separates two queries of pollTopologies, so their cost is independent of the node count.
@@ -44,9 +34,6 @@ type topologyQueries struct {
 // checkFenceAfterPause treats the end of a pause like a start. Nodes that were paused together
 // still have their connections to each other, and would serve before any of them met a survivor.
 func (w *worker) checkFenceAfterPause() {
-	if w.store.isFenced {
-		return
-	}
 	w.store.queryAllTopologies()
 	for _, hosted := range w.replicas {
 		if hosted.IsActive() {
@@ -67,9 +54,8 @@ func (s *store) queryAllTopologies() {
 }
 
 // hasQueriedTopologies reports whether every node was asked or found unreachable.
-// It is false for a fenced store, whose replicas therefore never activate.
 func (s *store) hasQueriedTopologies() bool {
-	return !s.isFenced && s.topologyQueries.unattemptedCount.Load() == 0
+	return s.topologyQueries.unattemptedCount.Load() == 0
 }
 
 // queryTopology asks a node in the background until it answers or leaves the cluster.
@@ -111,24 +97,19 @@ func (s *store) pollTopologies() {
 		}
 		target := targets[turn%len(targets)]
 		s.startJob(func() {
-			if s.exchangeTopology(target) != nil && target.Id != 0 {
+			if s.exchangeTopology(target) != nil {
 				s.retryTopologyQuery(target.Id)
 			}
 		})
 	}
 }
 
-// listPollTargets returns the other nodes that no job keeps asking, and with ID 0 the lost addresses that no node has.
+// listPollTargets returns the other nodes that no job keeps asking.
 func (s *store) listPollTargets() (targets []*nodev1.NodeDescriptor) {
 	topology := s.node.LoadTopology()
 	for _, descriptor := range topology.Nodes {
 		if _, isRetrying := s.topologyQueries.retrying.Load(descriptor.Id); !isRetrying && descriptor.Id != s.identity.NodeId {
 			targets = append(targets, descriptor)
-		}
-	}
-	for _, address := range topology.LostAddresses {
-		if !slices.ContainsFunc(topology.Nodes, func(descriptor *nodev1.NodeDescriptor) bool { return descriptor.ClientAddress == address }) {
-			targets = append(targets, &nodev1.NodeDescriptor{ClientAddress: address})
 		}
 	}
 	return targets
@@ -141,7 +122,7 @@ func (s *store) adoptNewerTopology(nodeID uint32) error {
 	return nil
 }
 
-// exchangeTopology adopts a node's topology if it is newer, and fences the node's store if that is lost.
+// exchangeTopology adopts a node's topology if it is newer.
 func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	connection, err := s.config.Dial(descriptor.ClientAddress)
 	if err != nil {
@@ -152,22 +133,15 @@ func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	defer cancel()
 	peer := nodev1.NewNodeClient(connection)
 	requestTime := s.transport.GetElapsedMilli()
-	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true, CallerStoreId: s.identity.StoreId})
+	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true})
 	switch {
 	case err != nil:
 		return err
 	case status.ClusterId != s.identity.ClusterId || status.TopologyVersion == 0:
 		return fmt.Errorf("the node at %s has no topology of cluster %016x", descriptor.ClientAddress, s.identity.ClusterId)
 	}
-	own := s.node.LoadTopology()
-	if status.State == nodev1.NodeStatus_STATE_ACTIVE && status.TopologyVersion < own.Version && own.FencesStore(status.Node.GetId(), status.Node.GetStoreId()) {
-		_, err := peer.SetTopology(ctx, own)
-		return err
-	}
-	if descriptor.Id != 0 {
-		s.recordReportedTime(descriptor.Id, status, requestTime)
-	}
-	if status.TopologyVersion <= own.Version {
+	s.recordReportedTime(descriptor.Id, status, requestTime)
+	if status.TopologyVersion <= s.node.LoadTopology().Version {
 		return nil
 	}
 	topology, err := peer.GetTopology(ctx, &nodev1.Empty{})

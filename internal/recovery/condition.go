@@ -1,15 +1,11 @@
-package backup
+package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -20,18 +16,6 @@ import (
 // A recovery gives every running store its ID, and executes only a plan from a survey in which
 // all of them report that ID. No step of another recovery can follow that survey, so a shard
 // never gets parts of two memberships of which the older one can still form a majority.
-
-var errEarlierRelease = errors.New("the node runs an earlier release, with which a recovery can lose more writes; restart it with this release")
-
-// checkReleases refuses a survivor of an earlier release, which could become the controller before the lost stores are protected.
-func (r *Recovery) checkReleases() error {
-	for _, descriptor := range r.listServingNodes() {
-		if !r.survey.Statuses[descriptor.Id].ProtectsLostStores {
-			return retry.MarkPermanent(fmt.Errorf("node %d: %w", descriptor.Id, errEarlierRelease))
-		}
-	}
-	return nil
-}
 
 // chooseRecoveryID exceeds the IDs in the survey. Its random part separates two commands that saw the same ones.
 func chooseRecoveryID(survey *cluster.Survey) (recoveryID uint64) {
@@ -74,7 +58,7 @@ func (r *Recovery) listServingNodes() (descriptors []*nodev1.NodeDescriptor) {
 }
 
 // newCondition returns what the survey found of the shards on a node.
-func (r *Recovery) newCondition(nodeID uint32, shards ...ShardRecovery) *nodev1.RecoveryCondition {
+func (r *Recovery) newCondition(nodeID uint32, shards ...Shard) *nodev1.RecoveryCondition {
 	condition := &nodev1.RecoveryCondition{RecoveryId: r.recoveryID, Replicas: make(map[uint32]*nodev1.ReplicaPosition)}
 	for _, shard := range shards {
 		for _, replica := range r.survey.Shards[shard.ShardID].Replicas {
@@ -93,22 +77,10 @@ func changeNodes(ctx context.Context, client *cluster.Client, descriptors []*nod
 		descriptor := descriptors[index]
 		if err := client.ChangeNode(ctx, descriptor.ClientAddress, func(ctx context.Context, node nodev1.NodeClient) (*nodev1.Empty, error) {
 			response, err := change(ctx, node, descriptor)
-			return response, markFinalRefusal(err)
+			return response, cluster.MarkFinalRefusal(err)
 		}); err != nil {
 			return fmt.Errorf("node %d: %w", descriptor.Id, err)
 		}
 		return nil
 	})
-}
-
-// markFinalRefusal marks a node's refusal of a step as permanent if only a new plan can succeed.
-func markFinalRefusal(err error) error {
-	switch status.Code(err) {
-	case codes.Aborted:
-		return retry.MarkPermanent(fmt.Errorf("%w; repeat the command once no other one is running", err))
-	case codes.Unimplemented:
-		return retry.MarkPermanent(errEarlierRelease)
-	default:
-		return err
-	}
 }

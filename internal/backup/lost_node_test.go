@@ -1,3 +1,0 @@
-package backup_test
-
-import ()

@@ -1,0 +1,72 @@
+package recovery
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// versionsPerSecond is that of earlier releases, whose versions a later recovery must exceed.
+	versionsPerSecond = 1 << 30
+	// maxVersionSeconds keeps a wrong clock from overflowing a version.
+	maxVersionSeconds = 1 << 33
+)
+
+// raiseVersion exceeds highestKnown by planner.RecoveryGap or more. The time also puts it above
+// the versions of an earlier recovery of which no running node knows.
+func raiseVersion(highestKnown uint64, now time.Time) uint64 {
+	seconds := max(uint64(min(max(now.Unix(), 0), maxVersionSeconds)), (highestKnown+planner.RecoveryGap)/versionsPerSecond+1)
+	return seconds * versionsPerSecond
+}
+
+// chooseHistoryNumber returns the number that is also the version of the fence, and the version and the first replica ID
+// of each new membership. The fence is stored first, so the next recovery chooses a higher one, whatever its clock says.
+func (r *Recovery) chooseHistoryNumber(now time.Time) uint64 {
+	highest := r.survey.Topology.Version
+	for _, shard := range r.Shards {
+		membership, valid := r.survey.Shards[shard.ShardID].Membership, r.survey.Topology.FindValidReplicas(shard.ShardID)
+		highest = max(highest, membership.GetVersion(), membership.GetNextReplicaId(), valid.GetMembershipVersion(), valid.GetNextReplicaId(),
+			shard.source.Status.GetMembership().GetVersion())
+	}
+	return raiseVersion(highest, now)
+}
+
+// computeRecoveredCounter also skips the record versions that followed an earlier recovery from another copy of the shard.
+// The rounding removes the difference between the copies, and a shard assigns fewer than one version per microsecond.
+func computeRecoveredCounter(lastVersion uint64, now time.Time) uint64 {
+	return backup.SkipLostVersions(lastVersion) + uint64(max(now.UnixMicro(), 0))
+}
+
+// historyPosition orders the copies of a shard. A recovery raises membershipVersion by planner.RecoveryGap,
+// and terms are comparable only between two recoveries.
+type historyPosition struct{ membershipVersion, term, index uint64 }
+
+// getHistoryPosition ranks a recovered replica whose log has not grown as its source. So the repeat of an
+// interrupted recovery still prefers a more recent backup.
+func getHistoryPosition(replica *nodev1.ReplicaStatus) historyPosition {
+	// A replica that is not loaded reports no membership. A recovery raises replica IDs as it raises versions.
+	position := historyPosition{replica.ReplicaId, replica.LastTerm, replica.LastIndex}
+	if replica.Membership != nil {
+		position.membershipVersion = replica.Membership.Version
+	}
+	if origin := replica.Membership.GetOrigin(); origin != nil && origin.HistoryTerm == position.term && origin.HistoryIndex == position.index {
+		position.membershipVersion = origin.MembershipVersion
+	}
+	return position
+}
+
+// compareTo returns a positive number if p is more recent than other.
+func (p historyPosition) compareTo(other historyPosition) int {
+	if planner.IsSuperseded(p.membershipVersion, other.membershipVersion) || planner.IsSuperseded(other.membershipVersion, p.membershipVersion) {
+		return cmp.Compare(p.membershipVersion, other.membershipVersion)
+	}
+	return cmp.Or(cmp.Compare(p.term, other.term), cmp.Compare(p.index, other.index))
+}
+
+func (p historyPosition) newOrigin() *nodev1.RecoveryOrigin {
+	return &nodev1.RecoveryOrigin{MembershipVersion: p.membershipVersion, HistoryTerm: p.term, HistoryIndex: p.index}
+}

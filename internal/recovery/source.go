@@ -1,0 +1,171 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// Source is where a recovered shard's data comes from.
+type Source string
+
+// The sources.
+const (
+	SourceReplica Source = "replica"
+	SourceBackup  Source = "backup"
+	// SourceEmpty is for a shard whose records are all lost.
+	SourceEmpty Source = "empty"
+	// SourceTopology is for the metadata group, which needs no other data.
+	SourceTopology Source = "topology"
+)
+
+// SourceOptions decides which copies of a shard may be used.
+type SourceOptions struct {
+	// Backup may be nil, and is used for the shards of which no intact replica is as recent.
+	Backup *backup.Directory
+	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
+	AcceptsUnidentifiedBackup bool
+	// DiscardsDamaged omits the damaged replicas and files of the backup, although they may be the most recent copies.
+	DiscardsDamaged bool
+	// RecreatesEmpty lets a shard without a copy start empty.
+	RecreatesEmpty bool
+}
+
+var errSourceDamaged = errors.New("its most recent copy is damaged")
+
+func newDamagedReplicaError(nodeID uint32) error {
+	return fmt.Errorf("%w, the replica on node %d: wait for its repair, or discard its later writes with --backup or --discard-damaged", errSourceDamaged, nodeID)
+}
+
+func newDamagedFileError(cause error) error {
+	return fmt.Errorf("%w, the file of the backup (%w): use another backup, or add --discard-damaged", errSourceDamaged, cause)
+}
+
+// candidate is a copy of a shard. A file of the backup has no NodeID and no address.
+type candidate struct {
+	planner.Replica
+	position historyPosition
+	address  string
+	// sizeBytes estimates the size of a replica's copy from above.
+	sizeBytes uint64
+}
+
+func listCandidates(survey *cluster.Survey, shardID uint32) (candidates []candidate) {
+	for _, replica := range survey.Shards[shardID].Replicas {
+		candidates = append(candidates, candidate{
+			Replica: replica, position: getHistoryPosition(replica.Status), address: survey.GetAddress(replica.NodeID),
+			// The memtables lack the entries that are not applied yet, and the log has all that are not flushed.
+			sizeBytes: survey.Statuses[replica.NodeID].LargestShardBytes + max(replica.Status.MemtableBytes, replica.Status.UnflushedBytes),
+		})
+	}
+	return candidates
+}
+
+// compareCandidates orders copies as a Raft election does. Among equal logs it prefers an intact one.
+func compareCandidates(a, b candidate) int {
+	return cmp.Or(a.position.compareTo(b.position), cmp.Compare(min(len(b.Status.Damage), 1), min(len(a.Status.Damage), 1)),
+		cmp.Compare(a.Status.Membership.GetVersion(), b.Status.Membership.GetVersion()))
+}
+
+// sourceSelector finds the most recent copy of each shard.
+type sourceSelector struct {
+	options SourceOptions
+	// manifest is nil without a backup.
+	manifest *backup.Manifest
+	// isOfEarlierCluster is set if the cluster was restored from the backup, which began a new history.
+	isOfEarlierCluster bool
+	// fileErrors holds the result of each file's verification, so that a repeated plan does not read it again.
+	fileErrors map[uint32]error
+}
+
+func newSourceSelector(topology *nodev1.Topology, options SourceOptions) (selector *sourceSelector, err error) {
+	selector = &sourceSelector{options: options, fileErrors: make(map[uint32]error)}
+	if options.Backup == nil {
+		return selector, nil
+	}
+	if selector.manifest, err = backup.ReadManifest(*options.Backup); err != nil {
+		return nil, err
+	}
+	selector.isOfEarlierCluster, err = selector.manifest.CheckOrigin(topology, options.AcceptsUnidentifiedBackup)
+	return selector, err
+}
+
+// selectSource returns a Shard without voters, or the reason for which the shard has no source.
+func (s *sourceSelector) selectSource(ctx context.Context, survey *cluster.Survey, shardID uint32) (Shard, error) {
+	replicas := listCandidates(survey, shardID)
+	usable := slices.DeleteFunc(slices.Clone(replicas), func(c candidate) bool {
+		return c.Status.Damage != "" && (s.manifest != nil || s.options.DiscardsDamaged)
+	})
+	shard := Shard{ShardID: shardID, Source: SourceEmpty}
+	if len(usable) > 0 {
+		shard.Source, shard.source = SourceReplica, slices.MaxFunc(usable, compareCandidates)
+	}
+	if s.manifest != nil {
+		file, err := s.findNewerFile(ctx, shardID, shard.source)
+		if err != nil && !s.options.DiscardsDamaged {
+			return shard, newDamagedFileError(err)
+		} else if err == nil && file.Status != nil {
+			shard.Source, shard.source = SourceBackup, file
+		}
+	}
+	switch {
+	case shard.Source == SourceEmpty && !s.options.RecreatesEmpty:
+		return shard, errors.New("it has no intact replica and no backup: add --backup, or --recreate-empty to continue without its records")
+	case shard.Source == SourceReplica && shard.source.Status.Membership == nil:
+		// A loaded replica is tried, because its damage may not reach a live record.
+		return shard, newDamagedReplicaError(shard.source.NodeID)
+	}
+	shard.SourceNodeID, shard.Index = shard.source.NodeID, shard.source.Status.GetLastIndex()
+	for _, replica := range replicas {
+		if replica.Status.Damage != "" && replica.NodeID != shard.SourceNodeID {
+			shard.DamagedNodeIDs = append(shard.DamagedNodeIDs, replica.NodeID)
+		}
+	}
+	return shard, nil
+}
+
+// findNewerFile returns the backup's verified file of a shard, or the zero value if survivor, which may be that, is as recent.
+func (s *sourceSelector) findNewerFile(ctx context.Context, shardID uint32, survivor candidate) (candidate, error) {
+	expected := s.manifest.Shards[shardID-1]
+	state, err := s.options.Backup.ReadState(ctx, shardID)
+	if err != nil {
+		if survivor.Status != nil && expected.Index <= survivor.Status.LastIndex {
+			err = nil
+		}
+		return candidate{}, err
+	}
+	replica := &nodev1.ReplicaStatus{ShardId: shardID, LastIndex: state.Index, LastTerm: state.Term, Membership: state.Membership}
+	if s.isOfEarlierCluster || state.Membership == nil {
+		replica.Membership = &nodev1.Membership{}
+	}
+	file := candidate{Replica: planner.Replica{Status: replica}, position: getHistoryPosition(replica)}
+	if survivor.Status != nil && file.position.compareTo(survivor.position) <= 0 {
+		return candidate{}, nil
+	}
+	if _, isVerified := s.fileErrors[shardID]; !isVerified {
+		s.fileErrors[shardID] = s.options.Backup.VerifyFile(ctx, expected)
+	}
+	return file, s.fileErrors[shardID]
+}
+
+// copyReplica stores the state after a replica's last log entry in directory. condition may be nil.
+func copyReplica(ctx context.Context, client *cluster.Client, source candidate, condition *nodev1.RecoveryCondition,
+	directory backup.Directory,
+) (backup.ShardFile, error) {
+	request := &nodev1.ShardRequest{ShardId: source.Status.ShardId, Local: true, Condition: condition}
+	file, err := directory.CopyReplica(ctx, client, source.address, request)
+	if status.Code(err) == codes.DataLoss {
+		return file, newDamagedReplicaError(source.NodeID)
+	}
+	return file, err
+}
