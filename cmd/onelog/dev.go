@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 const defaultDevBasePort = 7401
@@ -56,9 +55,6 @@ its command in DATA_DIR/cluster.json restarts it. Flags after -- go to every nod
 func runDev(command *cobra.Command, options devcluster.Options, timeout time.Duration) error {
 	if timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
-	}
-	if err := disk.CheckPath(options.DataDirectory); err != nil {
-		return err
 	}
 	// An omitted flag leaves the value to the existing data or to the default.
 	for name, value := range map[string]*int{

@@ -32,6 +32,7 @@ func main() {
 	})
 	requireDecimalFlags(rootCommand)
 	refuseRepeatedFlags(rootCommand)
+	requireLocalPaths(rootCommand)
 	rootCommand.SetArgs(protectNegativeNumbers(rootCommand, os.Args[1:]))
 	if err := rootCommand.ExecuteContext(ctx); err != nil {
 		rootCommand.PrintErrln("onelog:", err)

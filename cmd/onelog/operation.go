@@ -17,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -219,7 +220,10 @@ func (d *dataCommand) readValue(arguments []string) ([]byte, error) {
 // readInput reads at most limit bytes from a file, or from standard input if path is "-".
 func (d *dataCommand) readInput(path string, limit int) ([]byte, error) {
 	input := d.InOrStdin()
-	if path != "-" {
+	if path != standardStream {
+		if err := disk.CheckPath(path); err != nil {
+			return nil, err
+		}
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, err

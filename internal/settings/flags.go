@@ -12,7 +12,25 @@ import (
 
 	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/server/security"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
+
+// pathFlagNames are the flags of all commands whose value is a local path.
+var pathFlagNames = []string{
+	FileFlag, "data-dir", "dir", "output-dir", "cluster-file", "checkpoint", "backup", "tls-ca", "tls-cert", "tls-key",
+}
+
+// CheckPathFlags applies disk.CheckPath to the path flags of set, including values from the environment.
+func CheckPathFlags(set *pflag.FlagSet) error {
+	for _, name := range pathFlagNames {
+		if flag := set.Lookup(name); flag != nil {
+			if err := disk.CheckPath(flag.Value.String()); err != nil {
+				return fmt.Errorf("--%s: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
 
 // AddTLSFlags adds --tls-ca, --tls-cert and --tls-key, with defaults from the environment.
 func AddTLSFlags(set *pflag.FlagSet, files *security.Files) {

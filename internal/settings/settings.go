@@ -40,7 +40,7 @@ func getFlagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
 
 // Apply sets the flags that the command line has not set, from environment
 // ("NAME=VALUE") and then from the file that FileFlag names. An unknown ONELOG_
-// variable or key is an error.
+// variable or key is an error, and so is a path that CheckPathFlags refuses.
 func Apply(flags *pflag.FlagSet, environment []string) error {
 	for _, entry := range environment {
 		variable, value, _ := strings.Cut(entry, "=")
@@ -53,13 +53,13 @@ func Apply(flags *pflag.FlagSet, environment []string) error {
 		}
 	}
 	path := flags.Lookup(FileFlag).Value.String()
-	if path == "" {
-		return nil
+	if err := CheckPathFlags(flags); err != nil || path == "" {
+		return err
 	}
 	if err := applyFile(flags, path); err != nil {
 		return fmt.Errorf("configuration file %s: %w", path, err)
 	}
-	return nil
+	return CheckPathFlags(flags)
 }
 
 func applyFile(flags *pflag.FlagSet, path string) error {

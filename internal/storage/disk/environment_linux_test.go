@@ -44,3 +44,9 @@ func TestMakeDirectory_RefusesAnUnexpandedTilde(t *testing.T) {
 	require.NoDirExists(t, "~")
 	require.NoError(t, disk.MakeDirectory(disk.NewOS(), "./~/onelog"))
 }
+
+func TestCheckPath_AcceptsLocalNamesWithAColonOrAHyphen(t *testing.T) {
+	for _, path := range []string{"", "./-", "-a", "./s3://bucket", "/mnt/s3://bucket", "backup-12:00/data", "a:b"} {
+		require.NoError(t, disk.CheckPath(path))
+	}
+}

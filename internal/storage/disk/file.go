@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -114,12 +115,24 @@ func SyncDirectory(fs FS, path string) error {
 	return nil
 }
 
-// CheckPath refuses a path whose "~" no shell has expanded, which would create a directory of that name.
+// urlPrefix matches a URL's scheme, also after a path function has merged its two slashes.
+var urlPrefix = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*:/`)
+
+// CheckPath refuses a path that stands for something other than a local file, and would create one with that name.
+// A caller that implements standard streams or a URL scheme tests for those first.
 func CheckPath(path string) error {
-	if strings.HasPrefix(path, "~") {
-		return fmt.Errorf(`path %q starts with "~", which only a shell expands: use an absolute path, or %q for that name`, path, "./"+path)
+	var cause string
+	switch {
+	case strings.HasPrefix(path, "~"):
+		cause = `starts with "~", which only a shell expands`
+	case path == "-":
+		cause = "stands for standard input or output, which is not supported here"
+	case urlPrefix.MatchString(path):
+		cause = "is a URL, whose scheme is not supported here"
+	default:
+		return nil
 	}
-	return nil
+	return fmt.Errorf("path %q %s: use a local path, or %q for that name", path, cause, "./"+path)
 }
 
 // MakeDirectory creates the directory at path and its missing parents, durably and for the owner only.
