@@ -219,7 +219,7 @@ var timeMutations = []mutation{
 	{
 		name:         "delay_lowers_peer_clock",
 		replacements: []replacement{{"internal/transport/clock.go", "max(c.offset, offset), max(c.highestOffset, offset)", "offset, offset"}},
-		tests:        []testName{nameSimulationTest("TestTTL_IsNotShortenedByTheDelayOfThePeerNetwork")},
+		tests:        []testName{{"internal/transport", "TestPeerClock_IsLoweredByDelayOnlyAtTheRateOfASlew"}},
 	},
 	{
 		name:         "late_frame_starts_peer_clock",

@@ -55,9 +55,9 @@ func TestTTL_IsNotShortenedByARunWhoseDiskRefusesWrites(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 				s.stopWorkload()
 				time.Sleep(4 * time.Second)
-				s.advanceTwoClocks()
 				rebooted := s.nodes[2:]
 				s.requireFullTTL(func() {
+					s.advanceTwoClocks()
 					s.crashNodes(simdisk.PowerLoss, rebooted...)
 					refuseWrites(rebooted)
 					s.startNodes()

@@ -15,6 +15,7 @@ import (
 )
 
 // requireFullTTL puts a token, calls afterPut, and requires that the token expires, but not before its TTL.
+// A TTL starts at the latest clock, so only clocks that diverge in afterPut test the other mechanisms.
 func (s *simulation) requireFullTTL(afterPut func()) {
 	s.t.Helper()
 	// The TTL outlasts the time for which a node keeps the clock of a failed peer.
@@ -46,6 +47,14 @@ func TestTTL_IsNotShortenedByTheDelayOfThePeerNetwork(t *testing.T) {
 	})
 }
 
+func TestTTL_LastsLongerByTheLeadOfTheLatestClock(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		s.setSteadyClocks(8*time.Second, s.nodes[0])
+		time.Sleep(time.Second)
+		s.requireTTLWithMargin(8 * time.Second)
+	})
+}
+
 func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
 	const offset = 8 * time.Second
 	for name, fault := range map[string]func(s *simulation){
@@ -65,12 +74,13 @@ func TestTTL_IsNotShortenedWhenTheMedianOfTheClocksChanges(t *testing.T) {
 			runScenario(t, newOptions().keepMarkers(), func(s *simulation, _ *simNode, _ []*simNode) {
 				s.stopWorkload()
 				time.Sleep(4 * time.Second)
-				// The step stands in for 8,000 s of slew.
-				setClocks(offset, s.nodes[:2]...)
-				s.acceptWallClocks()
-				time.Sleep(time.Second)
-				s.requireTTLWithMargin(offset)
-				s.requireFullTTL(func() { fault(s) })
+				s.requireFullTTL(func() {
+					// The step stands in for 8,000 s of slew.
+					setClocks(offset, s.nodes[:2]...)
+					s.acceptWallClocks()
+					time.Sleep(time.Second)
+					fault(s)
+				})
 			})
 		})
 	}
@@ -115,11 +125,11 @@ func TestTTL_IsNotShortenedByTheWallClockOfAStartingNode(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, followers []*simNode) {
 		s.stopWorkload()
 		time.Sleep(4 * time.Second)
+		key := s.putToken(7 * time.Second)
 		setClocks(8*time.Second, followers[:2]...)
 		s.acceptWallClocks()
 		setClocks(8*time.Second, s.nodes...)
 		time.Sleep(time.Second)
-		key := s.putToken(7 * time.Second)
 		for _, machine := range followers[2:] {
 			machine.crashProcess(simdisk.ProcessCrash)
 			// The node sends its wall clock for as long as it waits for this peer.
@@ -138,10 +148,10 @@ func TestTTL_IsNotShortenedWhenAMajorityRebootsAmongLaterClocks(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.stopWorkload()
 		time.Sleep(4 * time.Second)
-		setClocks(8*time.Second, s.nodes[:2]...)
-		s.acceptWallClocks()
-		time.Sleep(2 * time.Second)
 		s.requireFullTTL(func() {
+			setClocks(8*time.Second, s.nodes[:2]...)
+			s.acceptWallClocks()
+			time.Sleep(2 * time.Second)
 			s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
 			// No clock is left with the earlier time.
 			setClocks(8*time.Second, s.nodes...)
@@ -154,10 +164,10 @@ func TestTTL_IsNotShortenedByAnAbortedStartAfterAReboot(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.stopWorkload()
 		time.Sleep(4 * time.Second)
-		setClocks(8*time.Second, s.nodes[:2]...)
-		s.acceptWallClocks()
-		time.Sleep(2 * time.Second)
 		s.requireFullTTL(func() {
+			setClocks(8*time.Second, s.nodes[:2]...)
+			s.acceptWallClocks()
+			time.Sleep(2 * time.Second)
 			s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
 			setClocks(8*time.Second, s.nodes...)
 			for range 2 {
@@ -297,11 +307,11 @@ func TestTTL_IsNotShortenedByAChangeOfVoters(t *testing.T) {
 				voters := slices.DeleteFunc(s.getOtherNodes(leader), func(machine *simNode) bool {
 					return !slices.ContainsFunc(machine.requireStatus().Replicas, func(replica *nodev1.ReplicaStatus) bool { return replica.ShardId == testedShard })
 				})
-				setClocks(8*time.Second, s.nodes...)
-				setClocks(0, voters[:3]...)
-				s.acceptWallClocks()
-				time.Sleep(2 * time.Second)
 				s.requireFullTTL(func() {
+					setClocks(8*time.Second, s.nodes...)
+					setClocks(0, voters[:3]...)
+					s.acceptWallClocks()
+					time.Sleep(2 * time.Second)
 					replaceVoter(s, voters[0])
 					// The next leader must know the delay too.
 					leader.crashProcess(simdisk.ProcessCrash)

@@ -41,11 +41,11 @@ func TestTTL_OfAnEarlierFormatIsNotShortenedByAChangeOfVoters(t *testing.T) {
 		getReplica := func(machine *simNode) *nodev1.ReplicaStatus { return findReplica(machine.requireStatus(), testedShard) }
 		leader := s.waitUntilBalanced().leaders[testedShard]
 		voters := slices.DeleteFunc(slices.Clone(s.nodes), func(machine *simNode) bool { return getReplica(machine) == nil })
-		setClocks(8*time.Second, s.nodes...)
-		setClocks(0, voters[:3]...)
-		s.acceptWallClocks()
-		time.Sleep(2 * time.Second)
 		s.requireFullTTL(func() {
+			setClocks(8*time.Second, s.nodes...)
+			setClocks(0, voters[:3]...)
+			s.acceptWallClocks()
+			time.Sleep(2 * time.Second)
 			putIndex := getReplica(leader).LastIndex
 			for _, machine := range voters {
 				for getReplica(machine).FlushedIndex < putIndex {

@@ -29,11 +29,11 @@ func TestTTL_IsNotShortenedByARecoveryAmongLaterClocks(t *testing.T) {
 				s.waitUntilHealthy()
 				s.createWorkload()
 				voters := slices.DeleteFunc(slices.Clone(s.nodes), func(machine *simNode) bool { return findReplica(machine.requireStatus(), testedShard) == nil })
-				setClocks(8*time.Second, s.nodes...)
-				setClocks(0, voters[:3]...)
-				s.acceptWallClocks()
-				time.Sleep(2 * time.Second)
 				s.requireFullTTL(func() {
+					setClocks(8*time.Second, s.nodes...)
+					setClocks(0, voters[:3]...)
+					s.acceptWallClocks()
+					time.Sleep(2 * time.Second)
 					lost := voters[:3]
 					if time.Sleep(time.Second); drains {
 						s.drainAndWait(voters[0])
@@ -69,10 +69,10 @@ func TestTTL_IsNotShortenedByARecoveryWithoutAMeasurementOfTheLostClocks(t *test
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.stopWorkload()
 		lost, survivors := s.nodes[:3], s.nodes[3:]
-		setClocks(8*time.Second, survivors...)
-		s.acceptWallClocks()
-		time.Sleep(2 * time.Second)
 		s.requireFullTTL(func() {
+			setClocks(8*time.Second, survivors...)
+			s.acceptWallClocks()
+			time.Sleep(2 * time.Second)
 			time.Sleep(time.Second)
 			s.loseMajorityWithClocks(lost...)
 			for _, machine := range survivors {

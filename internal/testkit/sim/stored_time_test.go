@@ -109,8 +109,13 @@ func TestStoredTime_OfNodesThatMissedAStepDecidesNoStart(t *testing.T) {
 
 // The shard has no entry from the later time, and nobody measures the delay of the call.
 func TestStoredTime_LetsNoHeldCallApplyAgainAfterAStartWithEarlierClocks(t *testing.T) {
-	runWithoutWorkload(t, func(s *simulation) {
+	t.Parallel()
+	runBubble(t, newOptions(), func(s *simulation) {
 		const step, retention = 75 * time.Second, 10 * time.Second
+		s.startNodes()
+		require.NoError(s.t, s.initializeCluster())
+		s.waitUntilHealthy()
+		s.createWorkload()
 		s.rebootAll(step)
 		repeat := newIncrement(s.getKey(testedShard, "balance"))
 		repeat.Idempotency = newIdempotency(0, retention)

@@ -16,18 +16,23 @@ import (
 func TestClockStep_ExpiresNothingWhicheverNodeKeepsRunning(t *testing.T) {
 	options := newOptions()
 	options.nodeCount, options.replicaCount = 12, 1
-	runScenario(t, options, func(s *simulation, leader *simNode, others []*simNode) {
-		s.stopWorkload()
-		tokenKey := s.putToken(12 * time.Hour)
-		setClocks(clockStep, s.nodes...)
-		for _, running := range others {
-			s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(running)...)
-			leader.startProcess()
-			require.Equal(s.t, "token", string(s.applyOnAny(newGet(tokenKey, linearizable), leader).Results[0].Value), "%s keeps running", running.host)
-			s.startNodes()
-			s.waitUntilHealthy()
-		}
-	})
+	// The stored time alone would reject only the larger step.
+	for step, ttl := range map[time.Duration]time.Duration{clockStep: 12 * time.Hour, 14 * time.Minute: 13 * time.Minute} {
+		t.Run(step.String(), func(t *testing.T) {
+			runScenario(t, options, func(s *simulation, leader *simNode, others []*simNode) {
+				s.stopWorkload()
+				tokenKey := s.putToken(ttl)
+				setClocks(step, s.nodes...)
+				for _, running := range others {
+					s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(running)...)
+					leader.startProcess()
+					require.Equal(s.t, "token", string(s.applyOnAny(newGet(tokenKey, linearizable), leader).Results[0].Value), "%s keeps running", running.host)
+					s.startNodes()
+					s.waitUntilHealthy()
+				}
+			})
+		})
+	}
 }
 
 func TestAcceptClock_IsFollowedByAnUnreachableNodeWithoutReplicas(t *testing.T) {
