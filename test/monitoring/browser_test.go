@@ -149,6 +149,8 @@ func TestExternalStatusPage_FollowsLoadAndShowsNamesAsText(t *testing.T) {
 	tab.waitForExpression(`document.querySelector("#verdict").className === "ok" && document.querySelectorAll("#shard-map .healthy").length === 9`)
 	tab.requireTrue(`getComputedStyle(document.querySelector("#shard-map")).display === "flex"`)
 
+	// Several endpoints would need the cluster ID, because the cluster is not named "dev".
+	nodes.Endpoints = nodes.Endpoints[:1]
 	load := nodes.StartLoad()
 	tab.waitForText("#write-rate", "^[1-9]")
 	tab.waitForText("#write-latency", `^≤ [0-9.]+ m?s$`)
