@@ -72,10 +72,15 @@ func TestCall_ReachesEveryShardAndBoundsItsResults(t *testing.T) {
 				require.Equal(s.t, value, s.readValue(key))
 
 				get := newGet(key, linearizable)
-				failure := source.executeCall(class, get).Error
-				require.Equal(s.t, onelogv1.ErrorCode_ERROR_CODE_RESULT_LIMIT, failure.GetCode(), "%v", failure)
-				get.MaxResultSize = failure.RequiredResultSize
-				require.Equal(s.t, value, string(source.requireApplied(class, get).Results[0].Value))
+				response := source.executeCall(class, get)
+				require.Equal(s.t, onelogv1.ErrorCode_ERROR_CODE_RESULT_LIMIT, response.Error.GetCode(), "%v", response)
+				// The stored record is larger than the result, so a flush in between raises the required size.
+				for response.Error.GetRequiredResultSize() > get.MaxResultSize {
+					get.MaxResultSize = response.Error.RequiredResultSize
+					response = source.executeCall(class, get)
+				}
+				require.Equal(s.t, outcomeApplied, response.Outcome, "%v", response)
+				require.Equal(s.t, value, string(response.Results[0].Value))
 			}
 		}
 		require.Equal(s.t, onelogv1.ErrorCode_ERROR_CODE_INVALID, source.executeCall(request.ClassInternal, &onelogv1.Request{}).Error.GetCode())
