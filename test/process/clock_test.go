@@ -81,7 +81,12 @@ func TestClockStep_RepeatsNoPaymentAndFailsNoClient(t *testing.T) {
 		require.NoError(t, c.Restart(nodeID))
 	}
 	devtest.WaitReady(t, c.Cluster)
+	waitForOutput(t, c, "cluster time awaits accept-clock", "status")
 	requirePayment(false)
+	_, err = writer.Put(ctx, "{acct}/token", nil, client.WithTTL(12*time.Hour))
+	require.NoError(t, err)
+	c.RequireSuccess("accept-clock")
+	requirePayment(true)
 
 	// An export has the remaining retention.
 	directory := t.TempDir()
