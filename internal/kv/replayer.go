@@ -38,7 +38,6 @@ func NewReplayer(initial *nodev1.AppliedState, advancePosition PositionFunc) (*R
 func copyPosition(target, source *nodev1.AppliedState) {
 	target.Index, target.Term, target.TermStarts = source.Index, source.Term, source.TermStarts
 	target.Membership, target.ReplicaId = source.Membership, source.ReplicaId
-	target.LastWriteTerm, target.LastWriteIndex = source.LastWriteTerm, source.LastWriteIndex
 }
 
 // GetIndex returns the index of the last applied entry.
@@ -63,9 +62,6 @@ func (r *Replayer) applyEntry(entry *raftpb.Entry) error {
 	data := GetEntryData(entry)
 	if err != nil || len(data) == 0 {
 		return err
-	}
-	if HasEffects(data) {
-		r.position.LastWriteTerm, r.position.LastWriteIndex = entry.GetTerm(), entry.GetIndex()
 	}
 	_, err = r.state.ApplyEntry(data)
 	return err

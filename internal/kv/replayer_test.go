@@ -30,15 +30,14 @@ func TestReplayer_ExportsTheStateAndRecordsOfAReplica(t *testing.T) {
 		entries = append(entries, wire.NewEntry(uint64(10+index), 3, raftpb.EntryNormal, data))
 	}
 
-	initial := &nodev1.AppliedState{Index: 7, Term: 2, ReplicaId: 4, LastWriteTerm: 1, LastWriteIndex: 5}
+	initial := &nodev1.AppliedState{Index: 7, Term: 2, ReplicaId: 4}
 	original := initial.CloneVT()
 	replayer, err := NewReplayer(initial, advanceIndexAndTerm)
 	require.NoError(t, err)
 	require.NoError(t, replayer.ApplyEntries(entries))
 	exported, table := replayer.Export()
 	expected := shard.state.Export()
-	// The last entry has only a time.
-	expected.Index, expected.Term, expected.ReplicaId, expected.LastWriteTerm, expected.LastWriteIndex = 12, 3, 4, 3, 11
+	expected.Index, expected.Term, expected.ReplicaId = 12, 3, 4
 	require.True(t, expected.EqualVT(exported), "state %v, expected %v", exported, expected)
 	require.True(t, original.EqualVT(initial))
 

@@ -34,8 +34,6 @@ type State struct {
 	lastInheritedExpiry uint64
 	// effectCount counts the effects that this State has applied.
 	effectCount uint64
-	// isUnmodifiedCopy is set from a recovery until the first effect.
-	isUnmodifiedCopy bool
 	// lastVersion is the highest version of any record, deleted ones included.
 	lastVersion uint64
 	// importFence is immutable, or nil.
@@ -67,7 +65,6 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		cutNumber:    applied.CutNumber,
 		transactions: newTransactionTable(applied),
 
-		isUnmodifiedCopy:    applied.IsUnmodifiedCopy,
 		lastInheritedExpiry: applied.LastInheritedExpiryMs,
 	}, nil
 }
@@ -86,7 +83,6 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	s.expiries.dropExpired(s.time.Deadline)
 	for reader.readEffect(&next) {
 		s.effectCount++
-		s.isUnmodifiedCopy = false
 		switch next.tag {
 		case tagResult:
 			s.sessions.applyResult(&next, s.time.Deadline)
@@ -128,9 +124,6 @@ func (s *State) GetShardTime() shardtime.Time { return s.time }
 // GetEffectCount changes with every entry that has more than a time.
 func (s *State) GetEffectCount() uint64 { return s.effectCount }
 
-// IsUnmodifiedCopy reports whether no effect has been applied since recover installed the state.
-func (s *State) IsUnmodifiedCopy() bool { return s.isUnmodifiedCopy }
-
 // GetMemtableSize returns the bytes that the memtables hold.
 func (s *State) GetMemtableSize() int {
 	if s.frozen == nil {
@@ -156,7 +149,6 @@ func (s *State) Export() *nodev1.AppliedState {
 		Intents:        listByID(s.transactions.intents),
 		Decisions:      listByID(s.transactions.decisions),
 
-		IsUnmodifiedCopy:      s.isUnmodifiedCopy,
 		LastInheritedExpiryMs: s.lastInheritedExpiry,
 	}
 }

@@ -56,8 +56,6 @@ type Shard struct {
 	host    Host
 	scratch *Scratch
 	state   *kv.State
-	// lastWrite is an applied entry after which no applied entry has an effect.
-	lastWrite entryPosition
 	// leader is nil unless the group leads.
 	leader *leadership
 
@@ -88,7 +86,7 @@ func New(config consensus.Config, host Host, scratch *Scratch) (*Shard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load shard %d: %w: %w", config.Shard, err, disk.ErrCorrupt)
 	}
-	s := &Shard{host: host, scratch: scratch, state: state, lastWrite: loadLastWrite(config.Applied)}
+	s := &Shard{host: host, scratch: scratch, state: state}
 	s.Initialize(config, host, stateMachine{s}, &scratch.group)
 	return s, nil
 }
@@ -107,7 +105,6 @@ func (s *Shard) GetState() *kv.State { return s.state }
 func (s *Shard) ExportState() *nodev1.AppliedState {
 	applied := s.state.Export()
 	s.ExportPosition(applied)
-	applied.LastWriteTerm, applied.LastWriteIndex = s.lastWrite.term, s.lastWrite.index
 	return applied
 }
 
@@ -115,9 +112,6 @@ func (s *Shard) ExportState() *nodev1.AppliedState {
 func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	status := s.Group.GetStatus()
 	status.WriteCount, status.ReadCount = s.writeCount, s.readCount
-	lastWrite := s.findLastWrite()
-	status.LastWriteTerm, status.LastWriteIndex = lastWrite.term, lastWrite.index
-	status.IsUnmodifiedCopy = s.state.IsUnmodifiedCopy() && lastWrite == s.lastWrite
 	return status
 }
 
@@ -148,13 +142,9 @@ func (s *Shard) Tick() (busy bool) {
 type stateMachine struct{ *Shard }
 
 func (s stateMachine) ApplyEntry(data []byte) error {
-	effectCount := s.state.GetEffectCount()
 	checksumRequested, err := s.state.ApplyEntry(data)
 	if err != nil {
 		return err
-	}
-	if s.state.GetEffectCount() != effectCount {
-		s.lastWrite = entryPosition{s.GetAppliedTerm(), s.GetAppliedIndex()}
 	}
 	if s.isStarted {
 		s.observeRewind()

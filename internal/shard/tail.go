@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,26 +10,6 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/memtable"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-type entryPosition struct{ term, index uint64 }
-
-// loadLastWrite returns the applied position for the state of an earlier release, which records no write.
-func loadLastWrite(applied *nodev1.AppliedState) entryPosition {
-	if applied.LastWriteIndex == 0 {
-		return entryPosition{applied.Term, applied.Index}
-	}
-	return entryPosition{applied.LastWriteTerm, applied.LastWriteIndex}
-}
-
-// findLastWrite returns an entry after which no entry of the log has an effect.
-func (s *Shard) findLastWrite() entryPosition {
-	for _, entry := range slices.Backward(s.GetUnappliedEntries()) {
-		if kv.HasEffects(kv.GetEntryData(entry)) {
-			return entryPosition{entry.GetTerm(), entry.GetIndex()}
-		}
-	}
-	return s.lastWrite
-}
 
 // ExportLogTail returns the state after the last entry of the log, and memtables
 // with the records of the unapplied entries, which precede the replica's own. It

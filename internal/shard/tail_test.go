@@ -10,21 +10,6 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-func TestGetStatus_ReportsTheLastWriteBeforeAndAfterItIsApplied(t *testing.T) {
-	g, leader := newLedGroup(t)
-	leader.scratch.Evaluation.MayContain = func([]byte) bool { return false }
-	require.Less(t, leader.GetStatus().LastWriteIndex, leader.GetLastIndex(), "an election is no write")
-	g.submitOperation("applied")
-	g.runUntilIdle(connectAll)
-	appliedIndex := leader.GetAppliedIndex()
-	require.Equal(t, appliedIndex, leader.GetStatus().LastWriteIndex)
-
-	g.submitOperation("unapplied")
-	g.runUntilIdle(connectNodes())
-	require.Equal(t, appliedIndex+1, leader.GetStatus().LastWriteIndex)
-	require.Equal(t, appliedIndex, leader.ExportState().LastWriteIndex)
-}
-
 func TestExportCommittedTail_EqualsTheStateAfterTheCommit(t *testing.T) {
 	g, leader := newLedGroup(t)
 	leader.scratch.Evaluation.MayContain = func([]byte) bool { return false }
@@ -50,7 +35,7 @@ func TestExportCommittedTail_EqualsTheStateAfterTheCommit(t *testing.T) {
 	exported, tail, err := follower.ExportCommittedTail(index, term)
 	require.NoError(t, err)
 	require.NotEmpty(t, tail)
-	for _, position := range []entryPosition{{term - 1, index}, {0, index}, {term, index + 2}, {applied.Term, applied.Index}} {
+	for _, position := range []struct{ term, index uint64 }{{term - 1, index}, {0, index}, {term, index + 2}, {applied.Term, applied.Index}} {
 		state, tail, err := follower.ExportCommittedTail(position.index, position.term)
 		require.NoError(t, err)
 		require.Empty(t, tail)

@@ -90,11 +90,6 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoriesOfALostStore")},
 	},
 	{
-		name:         "applied_write_is_not_reported",
-		replacements: []replacement{{"internal/shard/shard.go", "s.state.GetEffectCount() != effectCount {", "s.state.GetEffectCount() < effectCount {"}},
-		tests:        []testName{{"internal/shard", "TestGetStatus_ReportsTheLastWriteBeforeAndAfterItIsApplied"}},
-	},
-	{
 		name:         "checksum_of_replaced_replica_returned",
 		replacements: []replacement{{"internal/node/checksum.go", "result.position != position", "result.position.index != position.index"}},
 		tests:        []testName{nameSimulationTest("TestRecover_LeavesNoChecksumOfTheReplacedReplica")},

@@ -2224,7 +2224,7 @@ type Routing struct {
 	TracksImports bool `protobuf:"varint,9,opt,name=tracks_imports,json=tracksImports,proto3" json:"tracks_imports,omitempty"`
 	// Every node evaluates Request.retry_deadline_ms.
 	ChecksRetryDeadlines bool `protobuf:"varint,10,opt,name=checks_retry_deadlines,json=checksRetryDeadlines,proto3" json:"checks_retry_deadlines,omitempty"`
-	// The client addresses of present and removed nodes that nodes omits, because a recovery has declared them lost. Send them no request.
+	// Always empty. Earlier releases listed the nodes that a recovery had declared lost.
 	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

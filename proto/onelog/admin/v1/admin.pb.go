@@ -409,12 +409,8 @@ type FenceStoresRequest struct {
 	Placements map[uint32]*v1.Placement `protobuf:"bytes,3,rep,name=placements,proto3" json:"placements,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The new topology has at least this version.
 	MinTopologyVersion uint64 `protobuf:"varint,4,opt,name=min_topology_version,json=minTopologyVersion,proto3" json:"min_topology_version,omitempty"`
-	// Added to Topology.discarded_store_ids.
-	DiscardedStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=discarded_store_ids,json=discardedStoreIds,proto3" json:"discarded_store_ids,omitempty"`
-	// Replaces Topology.unsurveyed.
-	Unsurveyed    *v1.UnsurveyedStores `protobuf:"bytes,6,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FenceStoresRequest) Reset() {
@@ -473,20 +469,6 @@ func (x *FenceStoresRequest) GetMinTopologyVersion() uint64 {
 		return x.MinTopologyVersion
 	}
 	return 0
-}
-
-func (x *FenceStoresRequest) GetDiscardedStoreIds() []uint64 {
-	if x != nil {
-		return x.DiscardedStoreIds
-	}
-	return nil
-}
-
-func (x *FenceStoresRequest) GetUnsurveyed() *v1.UnsurveyedStores {
-	if x != nil {
-		return x.Unsurveyed
-	}
-	return nil
 }
 
 type SetReplicaCountRequest struct {
@@ -674,7 +656,7 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x15SetNodeAddressRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12)\n" +
-	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"\xa5\x03\n" +
+	"\x10accepts_location\x18\x03 \x01(\bR\x0facceptsLocation\"\xbf\x02\n" +
 	"\x12FenceStoresRequest\x12\x1b\n" +
 	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12\x1f\n" +
 	"\vrecovery_id\x18\x02 \x01(\x04R\n" +
@@ -682,14 +664,10 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\x03 \x03(\v23.onelog.admin.v1.FenceStoresRequest.PlacementsEntryR\n" +
 	"placements\x120\n" +
-	"\x14min_topology_version\x18\x04 \x01(\x04R\x12minTopologyVersion\x12.\n" +
-	"\x13discarded_store_ids\x18\x05 \x03(\x06R\x11discardedStoreIds\x12@\n" +
-	"\n" +
-	"unsurveyed\x18\x06 \x01(\v2 .onelog.node.v1.UnsurveyedStoresR\n" +
-	"unsurveyed\x1aX\n" +
+	"\x14min_topology_version\x18\x04 \x01(\x04R\x12minTopologyVersion\x1aX\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"=\n" +
 	"\x16SetReplicaCountRequest\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"k\n" +
 	"\x10RelayCallRequest\x12%\n" +
@@ -740,8 +718,7 @@ var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	nil,                            // 13: onelog.admin.v1.Plan.DowntimesMsEntry
 	nil,                            // 14: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
 	(*v1.Topology)(nil),            // 15: onelog.node.v1.Topology
-	(*v1.UnsurveyedStores)(nil),    // 16: onelog.node.v1.UnsurveyedStores
-	(*v1.Placement)(nil),           // 17: onelog.node.v1.Placement
+	(*v1.Placement)(nil),           // 16: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	15, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
@@ -750,32 +727,31 @@ var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	13, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
 	1,  // 4: onelog.admin.v1.Plan.original_copysets:type_name -> onelog.admin.v1.Copyset
 	14, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	16, // 6: onelog.admin.v1.FenceStoresRequest.unsurveyed:type_name -> onelog.node.v1.UnsurveyedStores
-	17, // 7: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	17, // 8: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
-	2,  // 9: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
-	3,  // 10: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
-	4,  // 11: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
-	5,  // 12: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
-	5,  // 13: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
-	6,  // 14: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
-	7,  // 15: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
-	8,  // 16: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
-	9,  // 17: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
-	0,  // 18: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 22: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 23: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 24: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 25: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	10, // 26: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	16, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	2,  // 8: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
+	3,  // 9: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
+	4,  // 10: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
+	5,  // 11: onelog.admin.v1.Admin.DrainNodes:input_type -> onelog.admin.v1.NodeSelection
+	5,  // 12: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
+	6,  // 13: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
+	7,  // 14: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
+	8,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
+	9,  // 16: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
+	0,  // 17: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 18: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 23: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 24: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	10, // 25: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_onelog_admin_v1_admin_proto_init() }

@@ -50,7 +50,7 @@ type AdminClient interface {
 	RemoveNodes(ctx context.Context, in *NodeSelection, opts ...grpc.CallOption) (*Plan, error)
 	// SetNodeAddress points a node ID at another client address.
 	SetNodeAddress(ctx context.Context, in *SetNodeAddressRequest, opts ...grpc.CallOption) (*Plan, error)
-	// FenceStores adds to the topology's lost_store_ids. It refuses a store that has returned.
+	// FenceStores adds to the topology's lost_store_ids and answered_store_ids.
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error)
@@ -177,7 +177,7 @@ type AdminServer interface {
 	RemoveNodes(context.Context, *NodeSelection) (*Plan, error)
 	// SetNodeAddress points a node ID at another client address.
 	SetNodeAddress(context.Context, *SetNodeAddressRequest) (*Plan, error)
-	// FenceStores adds to the topology's lost_store_ids. It refuses a store that has returned.
+	// FenceStores adds to the topology's lost_store_ids and answered_store_ids.
 	FenceStores(context.Context, *FenceStoresRequest) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error)

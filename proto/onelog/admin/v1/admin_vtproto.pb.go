@@ -217,18 +217,6 @@ func (m *FenceStoresRequest) CloneVT() *FenceStoresRequest {
 		}
 		r.Placements = tmpContainer
 	}
-	if rhs := m.DiscardedStoreIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.DiscardedStoreIds = tmpContainer
-	}
-	if rhs := m.Unsurveyed; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.UnsurveyedStores }); ok {
-			r.Unsurveyed = vtpb.CloneVT()
-		} else {
-			r.Unsurveyed = proto.Clone(rhs).(*v1.UnsurveyedStores)
-		}
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -573,24 +561,6 @@ func (this *FenceStoresRequest) EqualVT(that *FenceStoresRequest) bool {
 		}
 	}
 	if this.MinTopologyVersion != that.MinTopologyVersion {
-		return false
-	}
-	if len(this.DiscardedStoreIds) != len(that.DiscardedStoreIds) {
-		return false
-	}
-	for i, vx := range this.DiscardedStoreIds {
-		vy := that.DiscardedStoreIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if equal, ok := interface{}(this.Unsurveyed).(interface {
-		EqualVT(*v1.UnsurveyedStores) bool
-	}); ok {
-		if !equal.EqualVT(that.Unsurveyed) {
-			return false
-		}
-	} else if !proto.Equal(this.Unsurveyed, that.Unsurveyed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1114,37 +1084,6 @@ func (m *FenceStoresRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Unsurveyed != nil {
-		if vtmsg, ok := interface{}(m.Unsurveyed).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Unsurveyed)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x32
-	}
-	if len(m.DiscardedStoreIds) > 0 {
-		for iNdEx := len(m.DiscardedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedStoreIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscardedStoreIds)*8))
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.MinTopologyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTopologyVersion))
 		i--
@@ -1524,19 +1463,6 @@ func (m *FenceStoresRequest) SizeVT() (n int) {
 	}
 	if m.MinTopologyVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTopologyVersion))
-	}
-	if len(m.DiscardedStoreIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DiscardedStoreIds)*8)) + len(m.DiscardedStoreIds)*8
-	}
-	if m.Unsurveyed != nil {
-		if size, ok := interface{}(m.Unsurveyed).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Unsurveyed)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2902,102 +2828,6 @@ func (m *FenceStoresRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
-					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unsurveyed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Unsurveyed == nil {
-				m.Unsurveyed = &v1.UnsurveyedStores{}
-			}
-			if unmarshal, ok := interface{}(m.Unsurveyed).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Unsurveyed); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4643,102 +4473,6 @@ func (m *FenceStoresRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
-					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unsurveyed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Unsurveyed == nil {
-				m.Unsurveyed = &v1.UnsurveyedStores{}
-			}
-			if unmarshal, ok := interface{}(m.Unsurveyed).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Unsurveyed); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

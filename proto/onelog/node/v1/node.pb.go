@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -184,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Empty struct {
@@ -563,16 +563,10 @@ type Topology struct {
 	// The format version for which nodes mark their data directories, if it is
 	// above format_version. It becomes format_version once all nodes have stored it.
 	ReservedFormatVersion uint32 `protobuf:"varint,10,opt,name=reserved_format_version,json=reservedFormatVersion,proto3" json:"reserved_format_version,omitempty"`
-	// Stores that recover declared lost. They must never serve again.
+	// Stores that recover has fenced. They never serve again, and only an operator erases them.
 	LostStoreIds []uint64 `protobuf:"fixed64,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// Indexed by shard ID. Empty until a store is replaced. Format version 3.
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
-	// The client addresses that the nodes of lost_store_ids had. They outlive the nodes' removal.
-	LostAddresses []string `protobuf:"bytes,60,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
-	// The lost_store_ids that were running as damaged when they were declared lost. Any other is kept while it cannot be read.
-	DiscardedStoreIds []uint64 `protobuf:"fixed64,62,rep,packed,name=discarded_store_ids,json=discardedStoreIds,proto3" json:"discarded_store_ids,omitempty"`
-	// Absent once the controller has checked every such store.
-	Unsurveyed *UnsurveyedStores `protobuf:"bytes,63,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	// The lost_store_ids at whose address another or a damaged store answered. An earlier release also declared silent stores lost.
 	AnsweredStoreIds []uint64 `protobuf:"fixed64,64,rep,packed,name=answered_store_ids,json=answeredStoreIds,proto3" json:"answered_store_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -693,96 +687,11 @@ func (x *Topology) GetValidReplicas() []*ValidReplicas {
 	return nil
 }
 
-func (x *Topology) GetLostAddresses() []string {
-	if x != nil {
-		return x.LostAddresses
-	}
-	return nil
-}
-
-func (x *Topology) GetDiscardedStoreIds() []uint64 {
-	if x != nil {
-		return x.DiscardedStoreIds
-	}
-	return nil
-}
-
-func (x *Topology) GetUnsurveyed() *UnsurveyedStores {
-	if x != nil {
-		return x.Unsurveyed
-	}
-	return nil
-}
-
 func (x *Topology) GetAnsweredStoreIds() []uint64 {
 	if x != nil {
 		return x.AnsweredStoreIds
 	}
 	return nil
-}
-
-// UnsurveyedStores are those that the last recovery has neither seen nor declared lost.
-type UnsurveyedStores struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of the nodes.
-	StoreIds []uint64 `protobuf:"fixed64,1,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
-	// Indexed by shard ID: the version with which the shard had a running majority, or else 0.
-	MembershipVersions []uint64 `protobuf:"varint,2,rep,packed,name=membership_versions,json=membershipVersions,proto3" json:"membership_versions,omitempty"`
-	// That of the recovery.
-	TopologyVersion uint64 `protobuf:"varint,3,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *UnsurveyedStores) Reset() {
-	*x = UnsurveyedStores{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnsurveyedStores) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnsurveyedStores) ProtoMessage() {}
-
-func (x *UnsurveyedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnsurveyedStores.ProtoReflect.Descriptor instead.
-func (*UnsurveyedStores) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *UnsurveyedStores) GetStoreIds() []uint64 {
-	if x != nil {
-		return x.StoreIds
-	}
-	return nil
-}
-
-func (x *UnsurveyedStores) GetMembershipVersions() []uint64 {
-	if x != nil {
-		return x.MembershipVersions
-	}
-	return nil
-}
-
-func (x *UnsurveyedStores) GetTopologyVersion() uint64 {
-	if x != nil {
-		return x.TopologyVersion
-	}
-	return 0
 }
 
 // ValidReplicas revokes each replica of a shard whose ID is below next_replica_id
@@ -799,7 +708,7 @@ type ValidReplicas struct {
 
 func (x *ValidReplicas) Reset() {
 	*x = ValidReplicas{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +720,7 @@ func (x *ValidReplicas) String() string {
 func (*ValidReplicas) ProtoMessage() {}
 
 func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +733,7 @@ func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidReplicas.ProtoReflect.Descriptor instead.
 func (*ValidReplicas) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ValidReplicas) GetReplicaIds() []uint64 {
@@ -861,7 +770,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +782,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +795,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restore) GetManifestDigest() []byte {
@@ -916,7 +825,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +837,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +850,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -999,7 +908,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +920,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +933,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1104,7 +1013,7 @@ type ExpiryDelay struct {
 
 func (x *ExpiryDelay) Reset() {
 	*x = ExpiryDelay{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1025,7 @@ func (x *ExpiryDelay) String() string {
 func (*ExpiryDelay) ProtoMessage() {}
 
 func (x *ExpiryDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1038,7 @@ func (x *ExpiryDelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryDelay.ProtoReflect.Descriptor instead.
 func (*ExpiryDelay) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExpiryDelay) GetDelayMs() uint32 {
@@ -1164,7 +1073,7 @@ type VoterClock struct {
 
 func (x *VoterClock) Reset() {
 	*x = VoterClock{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1085,7 @@ func (x *VoterClock) String() string {
 func (*VoterClock) ProtoMessage() {}
 
 func (x *VoterClock) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1098,7 @@ func (x *VoterClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterClock.ProtoReflect.Descriptor instead.
 func (*VoterClock) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VoterClock) GetReplicaId() uint64 {
@@ -1219,7 +1128,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1140,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1153,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Absence) GetReplicaId() uint64 {
@@ -1280,7 +1189,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1201,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1214,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sighting) GetReplicaId() uint64 {
@@ -1332,21 +1241,18 @@ func (x *Sighting) GetBootId() uint64 {
 // RecoveryOrigin identifies the log of which recover installed a copy.
 type RecoveryOrigin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of a membership under which that log's last write was made.
+	// The version of a membership under which that log's last entry was written.
 	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	// The end of the log under that membership. A later recovery may have added entries, but no write.
-	HistoryTerm  uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
-	HistoryIndex uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
-	// ReplicaStatus.last_write_term and last_write_index of that log, or 0.
-	LastWriteTerm  uint64 `protobuf:"varint,7,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
-	LastWriteIndex uint64 `protobuf:"varint,8,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The end of that log.
+	HistoryTerm   uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
+	HistoryIndex  uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryOrigin) Reset() {
 	*x = RecoveryOrigin{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1264,7 @@ func (x *RecoveryOrigin) String() string {
 func (*RecoveryOrigin) ProtoMessage() {}
 
 func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1277,7 @@ func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrigin.ProtoReflect.Descriptor instead.
 func (*RecoveryOrigin) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
@@ -1391,20 +1297,6 @@ func (x *RecoveryOrigin) GetHistoryTerm() uint64 {
 func (x *RecoveryOrigin) GetHistoryIndex() uint64 {
 	if x != nil {
 		return x.HistoryIndex
-	}
-	return 0
-}
-
-func (x *RecoveryOrigin) GetLastWriteTerm() uint64 {
-	if x != nil {
-		return x.LastWriteTerm
-	}
-	return 0
-}
-
-func (x *RecoveryOrigin) GetLastWriteIndex() uint64 {
-	if x != nil {
-		return x.LastWriteIndex
 	}
 	return 0
 }
@@ -1442,13 +1334,6 @@ type AppliedState struct {
 	// Releases that lack the fields drop them, so no checksum of replicas covers them.
 	FirstExpiryMs uint64 `protobuf:"varint,30,opt,name=first_expiry_ms,json=firstExpiryMs,proto3" json:"first_expiry_ms,omitempty"`
 	LastExpiryMs  uint64 `protobuf:"varint,31,opt,name=last_expiry_ms,json=lastExpiryMs,proto3" json:"last_expiry_ms,omitempty"`
-	// No effect has been applied since recover installed this copy of membership.origin.
-	// Releases that lack the field drop it, so no checksum of replicas covers it.
-	IsUnmodifiedCopy bool `protobuf:"varint,60,opt,name=is_unmodified_copy,json=isUnmodifiedCopy,proto3" json:"is_unmodified_copy,omitempty"`
-	// An applied entry after which no applied entry has an effect, or 0.
-	// Releases that lack the fields drop them, so no checksum of replicas covers them.
-	LastWriteTerm  uint64 `protobuf:"varint,61,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
-	LastWriteIndex uint64 `protobuf:"varint,62,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
 	// The deadline time by which the TTLs that last_expiry_ms omits have ended, or 0 if that is unknown.
 	// Releases that lack the field drop it, so no checksum of replicas covers it.
 	LastInheritedExpiryMs uint64 `protobuf:"varint,70,opt,name=last_inherited_expiry_ms,json=lastInheritedExpiryMs,proto3" json:"last_inherited_expiry_ms,omitempty"`
@@ -1463,7 +1348,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1360,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1373,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1603,27 +1488,6 @@ func (x *AppliedState) GetLastExpiryMs() uint64 {
 	return 0
 }
 
-func (x *AppliedState) GetIsUnmodifiedCopy() bool {
-	if x != nil {
-		return x.IsUnmodifiedCopy
-	}
-	return false
-}
-
-func (x *AppliedState) GetLastWriteTerm() uint64 {
-	if x != nil {
-		return x.LastWriteTerm
-	}
-	return 0
-}
-
-func (x *AppliedState) GetLastWriteIndex() uint64 {
-	if x != nil {
-		return x.LastWriteIndex
-	}
-	return 0
-}
-
 func (x *AppliedState) GetLastInheritedExpiryMs() uint64 {
 	if x != nil {
 		return x.LastInheritedExpiryMs
@@ -1665,7 +1529,7 @@ type GraceBound struct {
 
 func (x *GraceBound) Reset() {
 	*x = GraceBound{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1541,7 @@ func (x *GraceBound) String() string {
 func (*GraceBound) ProtoMessage() {}
 
 func (x *GraceBound) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1554,7 @@ func (x *GraceBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceBound.ProtoReflect.Descriptor instead.
 func (*GraceBound) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GraceBound) GetGraceMs() uint64 {
@@ -1718,7 +1582,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1594,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1607,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1772,7 +1636,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1648,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1661,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -1827,7 +1691,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1703,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1716,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -1882,7 +1746,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1758,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1771,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1942,8 +1806,6 @@ type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Omits NodeStatus.replicas.
 	OmitReplicas bool `protobuf:"varint,1,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
-	// Set by a store that asks whether it is fenced. No recovery in progress may fence it afterwards.
-	CallerStoreId uint64 `protobuf:"fixed64,2,opt,name=caller_store_id,json=callerStoreId,proto3" json:"caller_store_id,omitempty"`
 	// If set, the call fails unless a new connection to this node's registered client address reaches the caller.
 	ProbedNodeId  uint32 `protobuf:"varint,10,opt,name=probed_node_id,json=probedNodeId,proto3" json:"probed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1952,7 +1814,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +1826,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +1839,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -1985,13 +1847,6 @@ func (x *GetStatusRequest) GetOmitReplicas() bool {
 		return x.OmitReplicas
 	}
 	return false
-}
-
-func (x *GetStatusRequest) GetCallerStoreId() uint64 {
-	if x != nil {
-		return x.CallerStoreId
-	}
-	return 0
 }
 
 func (x *GetStatusRequest) GetProbedNodeId() uint32 {
@@ -2046,19 +1901,14 @@ type ReplicaStatus struct {
 	// What the replica cannot read until it is repaired. Without a membership, it has not loaded its state.
 	Damage string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The shard refuses writes that add data, because no live majority has disk space.
-	LacksSpace bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
-	// AppliedState.is_unmodified_copy holds, and no unapplied entry has an effect.
-	IsUnmodifiedCopy bool `protobuf:"varint,60,opt,name=is_unmodified_copy,json=isUnmodifiedCopy,proto3" json:"is_unmodified_copy,omitempty"`
-	// An entry of the log after which no entry has an effect, or 0.
-	LastWriteTerm  uint64 `protobuf:"varint,61,opt,name=last_write_term,json=lastWriteTerm,proto3" json:"last_write_term,omitempty"`
-	LastWriteIndex uint64 `protobuf:"varint,62,opt,name=last_write_index,json=lastWriteIndex,proto3" json:"last_write_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LacksSpace    bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +1920,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +1933,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -2275,27 +2125,6 @@ func (x *ReplicaStatus) GetLacksSpace() bool {
 	return false
 }
 
-func (x *ReplicaStatus) GetIsUnmodifiedCopy() bool {
-	if x != nil {
-		return x.IsUnmodifiedCopy
-	}
-	return false
-}
-
-func (x *ReplicaStatus) GetLastWriteTerm() uint64 {
-	if x != nil {
-		return x.LastWriteTerm
-	}
-	return 0
-}
-
-func (x *ReplicaStatus) GetLastWriteIndex() uint64 {
-	if x != nil {
-		return x.LastWriteIndex
-	}
-	return 0
-}
-
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State NodeStatus_State       `protobuf:"varint,1,opt,name=state,proto3,enum=onelog.node.v1.NodeStatus_State" json:"state,omitempty"`
@@ -2335,13 +2164,9 @@ type NodeStatus struct {
 	SlowReason string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
 	// The only recovery whose steps the store accepts. 0 after a start.
 	RecoveryId uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
-	// The damaged store is intact, but a recovery has excluded it. It lists its replicas, and serves a local ReadShard.
-	IsFenced bool `protobuf:"varint,60,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
-	// With is_fenced and replicas: the nodes of the last topology with which the store served.
-	FormerNodes []*NodeDescriptor `protobuf:"bytes,61,rep,name=former_nodes,json=formerNodes,proto3" json:"former_nodes,omitempty"`
 	// The table bytes of the store's largest shard.
 	LargestShardBytes uint64 `protobuf:"varint,62,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
-	// The release's controller stops those of earlier releases while a store is lost, and checks Topology.unsurveyed.
+	// Always true. The recover command of 9b471f3 refuses a node without it.
 	ProtectsLostStores bool `protobuf:"varint,63,opt,name=protects_lost_stores,json=protectsLostStores,proto3" json:"protects_lost_stores,omitempty"`
 	// The disk counts as full while free_bytes is below reserve_bytes.
 	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
@@ -2358,7 +2183,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2195,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2208,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -2554,20 +2379,6 @@ func (x *NodeStatus) GetRecoveryId() uint64 {
 	return 0
 }
 
-func (x *NodeStatus) GetIsFenced() bool {
-	if x != nil {
-		return x.IsFenced
-	}
-	return false
-}
-
-func (x *NodeStatus) GetFormerNodes() []*NodeDescriptor {
-	if x != nil {
-		return x.FormerNodes
-	}
-	return nil
-}
-
 func (x *NodeStatus) GetLargestShardBytes() uint64 {
 	if x != nil {
 		return x.LargestShardBytes
@@ -2645,7 +2456,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2468,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2481,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -2745,7 +2556,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2568,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2581,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -2816,7 +2627,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2639,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2652,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -2889,7 +2700,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2712,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2725,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -2944,7 +2755,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +2767,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +2780,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -2996,8 +2807,6 @@ func (x *EraseReplicaRequest) GetClusterId() uint64 {
 type EraseStoreRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The caller has checked that the cluster has every write of the store. A fenced store requires it.
-	HasComparedWrites bool `protobuf:"varint,60,opt,name=has_compared_writes,json=hasComparedWrites,proto3" json:"has_compared_writes,omitempty"`
 	// The node's current and former stores in the topology. A subdirectory with the label of one may be erased.
 	NodeStoreIds  []uint64 `protobuf:"fixed64,61,rep,packed,name=node_store_ids,json=nodeStoreIds,proto3" json:"node_store_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3006,7 +2815,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +2827,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +2840,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -3039,13 +2848,6 @@ func (x *EraseStoreRequest) GetStoreId() uint64 {
 		return x.StoreId
 	}
 	return 0
-}
-
-func (x *EraseStoreRequest) GetHasComparedWrites() bool {
-	if x != nil {
-		return x.HasComparedWrites
-	}
-	return false
 }
 
 func (x *EraseStoreRequest) GetNodeStoreIds() []uint64 {
@@ -3065,7 +2867,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +2879,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +2892,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -3117,7 +2919,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +2931,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +2944,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -3172,7 +2974,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +2986,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +2999,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -3225,7 +3027,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3039,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3052,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -3284,7 +3086,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3098,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3111,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -3340,7 +3142,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3352,7 +3154,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3365,7 +3167,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -3409,7 +3211,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3223,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3236,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -3503,7 +3305,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3317,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3330,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3552,7 +3354,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3366,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3379,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3630,7 +3432,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3444,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3457,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -3696,7 +3498,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3510,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3523,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -3772,7 +3574,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3586,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3599,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3837,7 +3639,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3651,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3664,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3912,7 +3714,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3924,7 +3726,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3937,7 +3739,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3972,7 +3774,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +3786,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +3799,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4035,7 +3837,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +3849,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +3862,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4097,7 +3899,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4109,7 +3911,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4122,7 +3924,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -4194,7 +3996,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xe1\x05\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xda\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -4210,17 +4012,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x17reserved_format_version\x18\n" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
-	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12%\n" +
-	"\x0elost_addresses\x18< \x03(\tR\rlostAddresses\x12.\n" +
-	"\x13discarded_store_ids\x18> \x03(\x06R\x11discardedStoreIds\x12@\n" +
-	"\n" +
-	"unsurveyed\x18? \x01(\v2 .onelog.node.v1.UnsurveyedStoresR\n" +
-	"unsurveyed\x12,\n" +
-	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIdsJ\x04\b=\x10>\"\x8b\x01\n" +
-	"\x10UnsurveyedStores\x12\x1b\n" +
-	"\tstore_ids\x18\x01 \x03(\x06R\bstoreIds\x12/\n" +
-	"\x13membership_versions\x18\x02 \x03(\x04R\x12membershipVersions\x12)\n" +
-	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\"\x87\x01\n" +
+	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12,\n" +
+	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIdsJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
@@ -4267,13 +4060,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1f\n" +
 	"\vboot_number\x18\x02 \x01(\x04R\n" +
 	"bootNumber\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xeb\x01\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xa5\x01\n" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x12&\n" +
-	"\x0flast_write_term\x18\a \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18\b \x01(\x04R\x0elastWriteIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"\xf0\a\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x82\a\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4295,15 +4086,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vterm_starts\x18\x14 \x03(\v2\x19.onelog.node.v1.TermStartR\n" +
 	"termStarts\x12&\n" +
 	"\x0ffirst_expiry_ms\x18\x1e \x01(\x04R\rfirstExpiryMs\x12$\n" +
-	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\x12,\n" +
-	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
-	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\x127\n" +
+	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\x127\n" +
 	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\x12\x1d\n" +
 	"\n" +
 	"cut_number\x18P \x01(\x04R\tcutNumber\x120\n" +
 	"\aintents\x18Q \x03(\v2\x16.onelog.node.v1.IntentR\aintents\x126\n" +
-	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisions\"Q\n" +
+	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisionsJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -4322,12 +4110,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x85\x01\n" +
+	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"c\n" +
 	"\x10GetStatusRequest\x12#\n" +
-	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12&\n" +
-	"\x0fcaller_store_id\x18\x02 \x01(\x06R\rcallerStoreId\x12$\n" +
+	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeId\"\xf2\b\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\x84\b\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4367,10 +4154,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"divergence\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
-	"lacksSpace\x12,\n" +
-	"\x12is_unmodified_copy\x18< \x01(\bR\x10isUnmodifiedCopy\x12&\n" +
-	"\x0flast_write_term\x18= \x01(\x04R\rlastWriteTerm\x12(\n" +
-	"\x10last_write_index\x18> \x01(\x04R\x0elastWriteIndex\"\xa7\f\n" +
+	"lacksSpaceJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xd3\v\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4401,9 +4185,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
 	"slowReason\x12\x1f\n" +
 	"\vrecovery_id\x18( \x01(\x04R\n" +
-	"recoveryId\x12\x1b\n" +
-	"\tis_fenced\x18< \x01(\bR\bisFenced\x12A\n" +
-	"\fformer_nodes\x18= \x03(\v2\x1e.onelog.node.v1.NodeDescriptorR\vformerNodes\x12.\n" +
+	"recoveryId\x12.\n" +
 	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x120\n" +
 	"\x14protects_lost_stores\x18? \x01(\bR\x12protectsLostStores\x12\x1d\n" +
 	"\n" +
@@ -4421,7 +4203,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x03\x12\x12\n" +
-	"\x0eSTATE_STOPPING\x10\x04J\x04\bP\x10Q\"\xad\x02\n" +
+	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\bP\x10Q\"\xad\x02\n" +
 	"\x04Load\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x04R\telapsedNs\x12$\n" +
@@ -4458,11 +4240,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"membership\x18\x02 \x01(\v2\x1a.onelog.node.v1.MembershipR\n" +
 	"membership\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\x84\x01\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"Z\n" +
 	"\x11EraseStoreRequest\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12.\n" +
-	"\x13has_compared_writes\x18< \x01(\bR\x11hasComparedWrites\x12$\n" +
-	"\x0enode_store_ids\x18= \x03(\x06R\fnodeStoreIds\"J\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
+	"\x0enode_store_ids\x18= \x03(\x06R\fnodeStoreIdsJ\x04\b<\x10=\"J\n" +
 	"\x10TrustDiskRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1b\n" +
 	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\"R\n" +
@@ -4555,7 +4336,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xc4\f\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xe8\v\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -4568,8 +4349,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"EraseStore\x12!.onelog.node.v1.EraseStoreRequest\x1a\x15.onelog.node.v1.Empty\x12D\n" +
 	"\tTrustDisk\x12 .onelog.node.v1.TrustDiskRequest\x1a\x15.onelog.node.v1.Empty\x12L\n" +
-	"\rBeginRecovery\x12$.onelog.node.v1.BeginRecoveryRequest\x1a\x15.onelog.node.v1.Empty\x12Z\n" +
-	"\x15CheckRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12X\n" +
+	"\rBeginRecovery\x12$.onelog.node.v1.BeginRecoveryRequest\x1a\x15.onelog.node.v1.Empty\x12X\n" +
 	"\x13SetRecoveryTopology\x12*.onelog.node.v1.SetRecoveryTopologyRequest\x1a\x15.onelog.node.v1.Empty\x12U\n" +
 	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
 	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12L\n" +
@@ -4593,7 +4373,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4604,149 +4384,144 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*LogPosition)(nil),                 // 6: onelog.node.v1.LogPosition
 	(*Placement)(nil),                   // 7: onelog.node.v1.Placement
 	(*Topology)(nil),                    // 8: onelog.node.v1.Topology
-	(*UnsurveyedStores)(nil),            // 9: onelog.node.v1.UnsurveyedStores
-	(*ValidReplicas)(nil),               // 10: onelog.node.v1.ValidReplicas
-	(*Restore)(nil),                     // 11: onelog.node.v1.Restore
-	(*Member)(nil),                      // 12: onelog.node.v1.Member
-	(*Membership)(nil),                  // 13: onelog.node.v1.Membership
-	(*ExpiryDelay)(nil),                 // 14: onelog.node.v1.ExpiryDelay
-	(*VoterClock)(nil),                  // 15: onelog.node.v1.VoterClock
-	(*Absence)(nil),                     // 16: onelog.node.v1.Absence
-	(*Sighting)(nil),                    // 17: onelog.node.v1.Sighting
-	(*RecoveryOrigin)(nil),              // 18: onelog.node.v1.RecoveryOrigin
-	(*AppliedState)(nil),                // 19: onelog.node.v1.AppliedState
-	(*GraceBound)(nil),                  // 20: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 21: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 22: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 23: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 24: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 25: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 26: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 27: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 28: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 29: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 30: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 31: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 32: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 33: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 34: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 35: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 36: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 37: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 38: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 39: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 40: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 41: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 42: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 43: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 44: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 45: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 46: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 47: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 48: onelog.node.v1.Checksum
-	nil,                                 // 49: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 50: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 51: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	(*RepairPage_Entry)(nil),            // 52: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 53: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 54: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 55: onelog.node.v1.Decision
+	(*ValidReplicas)(nil),               // 9: onelog.node.v1.ValidReplicas
+	(*Restore)(nil),                     // 10: onelog.node.v1.Restore
+	(*Member)(nil),                      // 11: onelog.node.v1.Member
+	(*Membership)(nil),                  // 12: onelog.node.v1.Membership
+	(*ExpiryDelay)(nil),                 // 13: onelog.node.v1.ExpiryDelay
+	(*VoterClock)(nil),                  // 14: onelog.node.v1.VoterClock
+	(*Absence)(nil),                     // 15: onelog.node.v1.Absence
+	(*Sighting)(nil),                    // 16: onelog.node.v1.Sighting
+	(*RecoveryOrigin)(nil),              // 17: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 18: onelog.node.v1.AppliedState
+	(*GraceBound)(nil),                  // 19: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 20: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 21: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 22: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 23: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 24: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 25: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 26: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 27: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 28: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 29: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 30: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 31: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 32: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 33: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 34: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 35: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 36: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 37: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 38: onelog.node.v1.ShardRequest
+	(*SnapshotTarget)(nil),              // 39: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 40: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 41: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 42: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 43: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 44: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 45: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 46: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 47: onelog.node.v1.Checksum
+	nil,                                 // 48: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 49: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 50: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage_Entry)(nil),            // 51: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 52: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 53: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 54: onelog.node.v1.Decision
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	49, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	48, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	5,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	11, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
-	10, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	9,  // 7: onelog.node.v1.Topology.unsurveyed:type_name -> onelog.node.v1.UnsurveyedStores
-	12, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	16, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	18, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	14, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	15, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	17, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	13, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	23, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	22, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	22, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	20, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	21, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	54, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	55, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	13, // 22: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 23: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 24: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	26, // 25: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	50, // 26: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	28, // 27: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	4,  // 28: onelog.node.v1.NodeStatus.former_nodes:type_name -> onelog.node.v1.NodeDescriptor
-	6,  // 29: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	8,  // 30: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 31: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	13, // 32: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	51, // 33: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	36, // 34: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 35: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	36, // 36: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	12, // 37: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	36, // 38: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	43, // 39: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	19, // 40: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	52, // 41: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	53, // 42: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	40, // 43: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	19, // 44: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 45: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	37, // 46: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	25, // 47: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	29, // 48: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	29, // 49: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 50: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 51: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	30, // 52: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	31, // 53: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	32, // 54: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	33, // 55: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	34, // 56: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	35, // 57: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	38, // 58: onelog.node.v1.Node.CheckRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	38, // 59: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	46, // 60: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	42, // 61: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 62: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 63: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	39, // 64: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	39, // 65: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	47, // 66: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 67: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	27, // 68: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 69: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 70: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 71: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 72: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	13, // 73: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 74: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 75: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 77: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 79: onelog.node.v1.Node.CheckRecoveryTopology:output_type -> onelog.node.v1.Empty
-	3,  // 80: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	41, // 81: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	46, // 82: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	44, // 83: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	45, // 84: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	46, // 85: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	48, // 86: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	48, // 87: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 88: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	68, // [68:89] is the sub-list for method output_type
-	47, // [47:68] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	10, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	9,  // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
+	11, // 7: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	15, // 8: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	17, // 9: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	13, // 10: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	14, // 11: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	16, // 12: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	12, // 13: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	22, // 14: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	21, // 15: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	21, // 16: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	19, // 17: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	20, // 18: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	53, // 19: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	54, // 20: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	12, // 21: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 22: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 23: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	25, // 24: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	49, // 25: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	27, // 26: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	6,  // 27: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	8,  // 28: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 29: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	12, // 30: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	50, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	35, // 32: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 33: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	35, // 34: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	11, // 35: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	35, // 36: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	42, // 37: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	18, // 38: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	51, // 39: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	52, // 40: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	39, // 41: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	18, // 42: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	36, // 44: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	24, // 45: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	28, // 46: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	28, // 47: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 48: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 49: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	29, // 50: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	30, // 51: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	31, // 52: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	32, // 53: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	33, // 54: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	34, // 55: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	37, // 56: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	45, // 57: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	41, // 58: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	41, // 59: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	41, // 60: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	38, // 61: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	38, // 62: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	46, // 63: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 64: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	26, // 65: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 66: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 67: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 68: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 69: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	12, // 70: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 71: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 72: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 73: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 74: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 75: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 76: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	40, // 77: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	45, // 78: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	43, // 79: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	44, // 80: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	45, // 81: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	47, // 82: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	47, // 83: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 84: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	65, // [65:85] is the sub-list for method output_type
+	45, // [45:65] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4761,7 +4536,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   51,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

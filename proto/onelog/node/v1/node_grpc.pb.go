@@ -19,27 +19,26 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Node_GetStatus_FullMethodName             = "/onelog.node.v1.Node/GetStatus"
-	Node_PrepareJoin_FullMethodName           = "/onelog.node.v1.Node/PrepareJoin"
-	Node_Join_FullMethodName                  = "/onelog.node.v1.Node/Join"
-	Node_SetTopology_FullMethodName           = "/onelog.node.v1.Node/SetTopology"
-	Node_GetTopology_FullMethodName           = "/onelog.node.v1.Node/GetTopology"
-	Node_ChangeMembership_FullMethodName      = "/onelog.node.v1.Node/ChangeMembership"
-	Node_TransferLeadership_FullMethodName    = "/onelog.node.v1.Node/TransferLeadership"
-	Node_EraseReplica_FullMethodName          = "/onelog.node.v1.Node/EraseReplica"
-	Node_EraseStore_FullMethodName            = "/onelog.node.v1.Node/EraseStore"
-	Node_TrustDisk_FullMethodName             = "/onelog.node.v1.Node/TrustDisk"
-	Node_BeginRecovery_FullMethodName         = "/onelog.node.v1.Node/BeginRecovery"
-	Node_CheckRecoveryTopology_FullMethodName = "/onelog.node.v1.Node/CheckRecoveryTopology"
-	Node_SetRecoveryTopology_FullMethodName   = "/onelog.node.v1.Node/SetRecoveryTopology"
-	Node_InstallSnapshot_FullMethodName       = "/onelog.node.v1.Node/InstallSnapshot"
-	Node_ReadReplica_FullMethodName           = "/onelog.node.v1.Node/ReadReplica"
-	Node_ReadRepairPage_FullMethodName        = "/onelog.node.v1.Node/ReadRepairPage"
-	Node_ReadLogTail_FullMethodName           = "/onelog.node.v1.Node/ReadLogTail"
-	Node_ReadShard_FullMethodName             = "/onelog.node.v1.Node/ReadShard"
-	Node_StartChecksum_FullMethodName         = "/onelog.node.v1.Node/StartChecksum"
-	Node_GetChecksum_FullMethodName           = "/onelog.node.v1.Node/GetChecksum"
-	Node_AcceptWallClock_FullMethodName       = "/onelog.node.v1.Node/AcceptWallClock"
+	Node_GetStatus_FullMethodName           = "/onelog.node.v1.Node/GetStatus"
+	Node_PrepareJoin_FullMethodName         = "/onelog.node.v1.Node/PrepareJoin"
+	Node_Join_FullMethodName                = "/onelog.node.v1.Node/Join"
+	Node_SetTopology_FullMethodName         = "/onelog.node.v1.Node/SetTopology"
+	Node_GetTopology_FullMethodName         = "/onelog.node.v1.Node/GetTopology"
+	Node_ChangeMembership_FullMethodName    = "/onelog.node.v1.Node/ChangeMembership"
+	Node_TransferLeadership_FullMethodName  = "/onelog.node.v1.Node/TransferLeadership"
+	Node_EraseReplica_FullMethodName        = "/onelog.node.v1.Node/EraseReplica"
+	Node_EraseStore_FullMethodName          = "/onelog.node.v1.Node/EraseStore"
+	Node_TrustDisk_FullMethodName           = "/onelog.node.v1.Node/TrustDisk"
+	Node_BeginRecovery_FullMethodName       = "/onelog.node.v1.Node/BeginRecovery"
+	Node_SetRecoveryTopology_FullMethodName = "/onelog.node.v1.Node/SetRecoveryTopology"
+	Node_InstallSnapshot_FullMethodName     = "/onelog.node.v1.Node/InstallSnapshot"
+	Node_ReadReplica_FullMethodName         = "/onelog.node.v1.Node/ReadReplica"
+	Node_ReadRepairPage_FullMethodName      = "/onelog.node.v1.Node/ReadRepairPage"
+	Node_ReadLogTail_FullMethodName         = "/onelog.node.v1.Node/ReadLogTail"
+	Node_ReadShard_FullMethodName           = "/onelog.node.v1.Node/ReadShard"
+	Node_StartChecksum_FullMethodName       = "/onelog.node.v1.Node/StartChecksum"
+	Node_GetChecksum_FullMethodName         = "/onelog.node.v1.Node/GetChecksum"
+	Node_AcceptWallClock_FullMethodName     = "/onelog.node.v1.Node/AcceptWallClock"
 )
 
 // NodeClient is the client API for Node service.
@@ -74,10 +73,7 @@ type NodeClient interface {
 	// BeginRecovery raises the store's recovery_id, once the steps of the previous
 	// recovery have ended. It answers ABORTED if the store has a higher one.
 	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*Empty, error)
-	// CheckRecoveryTopology answers as SetRecoveryTopology would, and changes nothing.
-	CheckRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error)
-	// SetRecoveryTopology is SetTopology under a condition. It also answers
-	// ABORTED if a store that the topology would fence has returned.
+	// SetRecoveryTopology is SetTopology under a condition.
 	SetRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error)
 	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
 	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
@@ -213,16 +209,6 @@ func (c *nodeClient) BeginRecovery(ctx context.Context, in *BeginRecoveryRequest
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Node_BeginRecovery_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *nodeClient) CheckRecoveryTopology(ctx context.Context, in *SetRecoveryTopologyRequest, opts ...grpc.CallOption) (*Empty, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
-	err := c.cc.Invoke(ctx, Node_CheckRecoveryTopology_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -381,10 +367,7 @@ type NodeServer interface {
 	// BeginRecovery raises the store's recovery_id, once the steps of the previous
 	// recovery have ended. It answers ABORTED if the store has a higher one.
 	BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error)
-	// CheckRecoveryTopology answers as SetRecoveryTopology would, and changes nothing.
-	CheckRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error)
-	// SetRecoveryTopology is SetTopology under a condition. It also answers
-	// ABORTED if a store that the topology would fence has returned.
+	// SetRecoveryTopology is SetTopology under a condition.
 	SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error)
 	// InstallSnapshot: the caller sends a chunk with only the target, waits for one message
 	// (admission), sends the snapshot unless that has is_pulling, and waits for the end of the stream.
@@ -448,9 +431,6 @@ func (UnimplementedNodeServer) TrustDisk(context.Context, *TrustDiskRequest) (*E
 }
 func (UnimplementedNodeServer) BeginRecovery(context.Context, *BeginRecoveryRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginRecovery not implemented")
-}
-func (UnimplementedNodeServer) CheckRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckRecoveryTopology not implemented")
 }
 func (UnimplementedNodeServer) SetRecoveryTopology(context.Context, *SetRecoveryTopologyRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRecoveryTopology not implemented")
@@ -698,24 +678,6 @@ func _Node_BeginRecovery_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Node_CheckRecoveryTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SetRecoveryTopologyRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(NodeServer).CheckRecoveryTopology(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Node_CheckRecoveryTopology_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(NodeServer).CheckRecoveryTopology(ctx, req.(*SetRecoveryTopologyRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Node_SetRecoveryTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetRecoveryTopologyRequest)
 	if err := dec(in); err != nil {
@@ -896,10 +858,6 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BeginRecovery",
 			Handler:    _Node_BeginRecovery_Handler,
-		},
-		{
-			MethodName: "CheckRecoveryTopology",
-			Handler:    _Node_CheckRecoveryTopology_Handler,
 		},
 		{
 			MethodName: "SetRecoveryTopology",

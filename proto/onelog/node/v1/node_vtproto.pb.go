@@ -148,7 +148,6 @@ func (m *Topology) CloneVT() *Topology {
 	r.Restore = m.Restore.CloneVT()
 	r.FormatVersion = m.FormatVersion
 	r.ReservedFormatVersion = m.ReservedFormatVersion
-	r.Unsurveyed = m.Unsurveyed.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -175,16 +174,6 @@ func (m *Topology) CloneVT() *Topology {
 		}
 		r.ValidReplicas = tmpContainer
 	}
-	if rhs := m.LostAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.LostAddresses = tmpContainer
-	}
-	if rhs := m.DiscardedStoreIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.DiscardedStoreIds = tmpContainer
-	}
 	if rhs := m.AnsweredStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -198,33 +187,6 @@ func (m *Topology) CloneVT() *Topology {
 }
 
 func (m *Topology) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *UnsurveyedStores) CloneVT() *UnsurveyedStores {
-	if m == nil {
-		return (*UnsurveyedStores)(nil)
-	}
-	r := new(UnsurveyedStores)
-	r.TopologyVersion = m.TopologyVersion
-	if rhs := m.StoreIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.StoreIds = tmpContainer
-	}
-	if rhs := m.MembershipVersions; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.MembershipVersions = tmpContainer
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *UnsurveyedStores) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -431,8 +393,6 @@ func (m *RecoveryOrigin) CloneVT() *RecoveryOrigin {
 	r.MembershipVersion = m.MembershipVersion
 	r.HistoryTerm = m.HistoryTerm
 	r.HistoryIndex = m.HistoryIndex
-	r.LastWriteTerm = m.LastWriteTerm
-	r.LastWriteIndex = m.LastWriteIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -461,9 +421,6 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.RewindBound = m.RewindBound.CloneVT()
 	r.FirstExpiryMs = m.FirstExpiryMs
 	r.LastExpiryMs = m.LastExpiryMs
-	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
-	r.LastWriteTerm = m.LastWriteTerm
-	r.LastWriteIndex = m.LastWriteIndex
 	r.LastInheritedExpiryMs = m.LastInheritedExpiryMs
 	r.CutNumber = m.CutNumber
 	if rhs := m.Sessions; rhs != nil {
@@ -615,7 +572,6 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	}
 	r := new(GetStatusRequest)
 	r.OmitReplicas = m.OmitReplicas
-	r.CallerStoreId = m.CallerStoreId
 	r.ProbedNodeId = m.ProbedNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -658,9 +614,6 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Divergence = m.Divergence
 	r.Damage = m.Damage
 	r.LacksSpace = m.LacksSpace
-	r.IsUnmodifiedCopy = m.IsUnmodifiedCopy
-	r.LastWriteTerm = m.LastWriteTerm
-	r.LastWriteIndex = m.LastWriteIndex
 	if rhs := m.MatchIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -708,7 +661,6 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Load = m.Load.CloneVT()
 	r.SlowReason = m.SlowReason
 	r.RecoveryId = m.RecoveryId
-	r.IsFenced = m.IsFenced
 	r.LargestShardBytes = m.LargestShardBytes
 	r.ProtectsLostStores = m.ProtectsLostStores
 	r.FreeBytes = m.FreeBytes
@@ -734,13 +686,6 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 			tmpContainer[k] = v
 		}
 		r.Counters = tmpContainer
-	}
-	if rhs := m.FormerNodes; rhs != nil {
-		tmpContainer := make([]*NodeDescriptor, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.FormerNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -865,7 +810,6 @@ func (m *EraseStoreRequest) CloneVT() *EraseStoreRequest {
 	}
 	r := new(EraseStoreRequest)
 	r.StoreId = m.StoreId
-	r.HasComparedWrites = m.HasComparedWrites
 	if rhs := m.NodeStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1526,27 +1470,6 @@ func (this *Topology) EqualVT(that *Topology) bool {
 			}
 		}
 	}
-	if len(this.LostAddresses) != len(that.LostAddresses) {
-		return false
-	}
-	for i, vx := range this.LostAddresses {
-		vy := that.LostAddresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.DiscardedStoreIds) != len(that.DiscardedStoreIds) {
-		return false
-	}
-	for i, vx := range this.DiscardedStoreIds {
-		vy := that.DiscardedStoreIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if !this.Unsurveyed.EqualVT(that.Unsurveyed) {
-		return false
-	}
 	if len(this.AnsweredStoreIds) != len(that.AnsweredStoreIds) {
 		return false
 	}
@@ -1561,43 +1484,6 @@ func (this *Topology) EqualVT(that *Topology) bool {
 
 func (this *Topology) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Topology)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *UnsurveyedStores) EqualVT(that *UnsurveyedStores) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if len(this.StoreIds) != len(that.StoreIds) {
-		return false
-	}
-	for i, vx := range this.StoreIds {
-		vy := that.StoreIds[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.MembershipVersions) != len(that.MembershipVersions) {
-		return false
-	}
-	for i, vx := range this.MembershipVersions {
-		vy := that.MembershipVersions[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if this.TopologyVersion != that.TopologyVersion {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *UnsurveyedStores) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*UnsurveyedStores)
 	if !ok {
 		return false
 	}
@@ -1909,12 +1795,6 @@ func (this *RecoveryOrigin) EqualVT(that *RecoveryOrigin) bool {
 	if this.HistoryIndex != that.HistoryIndex {
 		return false
 	}
-	if this.LastWriteTerm != that.LastWriteTerm {
-		return false
-	}
-	if this.LastWriteIndex != that.LastWriteIndex {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2019,15 +1899,6 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.LastExpiryMs != that.LastExpiryMs {
-		return false
-	}
-	if this.IsUnmodifiedCopy != that.IsUnmodifiedCopy {
-		return false
-	}
-	if this.LastWriteTerm != that.LastWriteTerm {
-		return false
-	}
-	if this.LastWriteIndex != that.LastWriteIndex {
 		return false
 	}
 	if this.LastInheritedExpiryMs != that.LastInheritedExpiryMs {
@@ -2205,9 +2076,6 @@ func (this *GetStatusRequest) EqualVT(that *GetStatusRequest) bool {
 	if this.OmitReplicas != that.OmitReplicas {
 		return false
 	}
-	if this.CallerStoreId != that.CallerStoreId {
-		return false
-	}
 	if this.ProbedNodeId != that.ProbedNodeId {
 		return false
 	}
@@ -2318,15 +2186,6 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.LacksSpace != that.LacksSpace {
-		return false
-	}
-	if this.IsUnmodifiedCopy != that.IsUnmodifiedCopy {
-		return false
-	}
-	if this.LastWriteTerm != that.LastWriteTerm {
-		return false
-	}
-	if this.LastWriteIndex != that.LastWriteIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2454,26 +2313,6 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	}
 	if this.DiskBytes != that.DiskBytes {
 		return false
-	}
-	if this.IsFenced != that.IsFenced {
-		return false
-	}
-	if len(this.FormerNodes) != len(that.FormerNodes) {
-		return false
-	}
-	for i, vx := range this.FormerNodes {
-		vy := that.FormerNodes[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &NodeDescriptor{}
-			}
-			if q == nil {
-				q = &NodeDescriptor{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if this.LargestShardBytes != that.LargestShardBytes {
 		return false
@@ -2656,9 +2495,6 @@ func (this *EraseStoreRequest) EqualVT(that *EraseStoreRequest) bool {
 		return false
 	}
 	if this.StoreId != that.StoreId {
-		return false
-	}
-	if this.HasComparedWrites != that.HasComparedWrites {
 		return false
 	}
 	if len(this.NodeStoreIds) != len(that.NodeStoreIds) {
@@ -3563,40 +3399,6 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.Unsurveyed != nil {
-		size, err := m.Unsurveyed.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xfa
-	}
-	if len(m.DiscardedStoreIds) > 0 {
-		for iNdEx := len(m.DiscardedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedStoreIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscardedStoreIds)*8))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf2
-	}
-	if len(m.LostAddresses) > 0 {
-		for iNdEx := len(m.LostAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.LostAddresses[iNdEx])
-			copy(dAtA[i:], m.LostAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0x3
-			i--
-			dAtA[i] = 0xe2
-		}
-	}
 	if len(m.ValidReplicas) > 0 {
 		for iNdEx := len(m.ValidReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ValidReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3689,73 +3491,6 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
 		i--
 		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *UnsurveyedStores) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *UnsurveyedStores) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *UnsurveyedStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.TopologyVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TopologyVersion))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.MembershipVersions) > 0 {
-		var pksize2 int
-		for _, num := range m.MembershipVersions {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.MembershipVersions {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.StoreIds) > 0 {
-		for iNdEx := len(m.StoreIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoreIds)*8))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4281,16 +4016,6 @@ func (m *RecoveryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LastWriteIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.LastWriteTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteTerm))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.HistoryIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryIndex))
 		i--
@@ -4380,32 +4105,6 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
-	}
-	if m.LastWriteIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
-	if m.LastWriteTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteTerm))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.IsUnmodifiedCopy {
-		i--
-		if m.IsUnmodifiedCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.LastExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExpiryMs))
@@ -4804,12 +4503,6 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.CallerStoreId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallerStoreId))
-		i--
-		dAtA[i] = 0x11
-	}
 	if m.OmitReplicas {
 		i--
 		if m.OmitReplicas {
@@ -4852,32 +4545,6 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LastWriteIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteIndex))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf0
-	}
-	if m.LastWriteTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWriteTerm))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.IsUnmodifiedCopy {
-		i--
-		if m.IsUnmodifiedCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.LacksSpace {
 		i--
@@ -5180,32 +4847,6 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xf0
-	}
-	if len(m.FormerNodes) > 0 {
-		for iNdEx := len(m.FormerNodes) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.FormerNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3
-			i--
-			dAtA[i] = 0xea
-		}
-	}
-	if m.IsFenced {
-		i--
-		if m.IsFenced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
@@ -5787,18 +5428,6 @@ func (m *EraseStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xea
-	}
-	if m.HasComparedWrites {
-		i--
-		if m.HasComparedWrites {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.StoreId != 0 {
 		i -= 8
@@ -6992,44 +6621,8 @@ func (m *Topology) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.LostAddresses) > 0 {
-		for _, s := range m.LostAddresses {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.DiscardedStoreIds) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DiscardedStoreIds)*8)) + len(m.DiscardedStoreIds)*8
-	}
-	if m.Unsurveyed != nil {
-		l = m.Unsurveyed.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.AnsweredStoreIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AnsweredStoreIds)*8)) + len(m.AnsweredStoreIds)*8
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *UnsurveyedStores) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.StoreIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StoreIds)*8)) + len(m.StoreIds)*8
-	}
-	if len(m.MembershipVersions) > 0 {
-		l = 0
-		for _, e := range m.MembershipVersions {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.TopologyVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TopologyVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7238,12 +6831,6 @@ func (m *RecoveryOrigin) SizeVT() (n int) {
 	if m.HistoryIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryIndex))
 	}
-	if m.LastWriteTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWriteTerm))
-	}
-	if m.LastWriteIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7314,15 +6901,6 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.LastExpiryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastExpiryMs))
-	}
-	if m.IsUnmodifiedCopy {
-		n += 3
-	}
-	if m.LastWriteTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteTerm))
-	}
-	if m.LastWriteIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
 	}
 	if m.LastInheritedExpiryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastInheritedExpiryMs))
@@ -7442,9 +7020,6 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	if m.OmitReplicas {
 		n += 2
 	}
-	if m.CallerStoreId != 0 {
-		n += 9
-	}
 	if m.ProbedNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbedNodeId))
 	}
@@ -7550,15 +7125,6 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.LacksSpace {
 		n += 3
-	}
-	if m.IsUnmodifiedCopy {
-		n += 3
-	}
-	if m.LastWriteTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteTerm))
-	}
-	if m.LastWriteIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWriteIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7667,15 +7233,6 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.DiskBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
-	}
-	if m.IsFenced {
-		n += 3
-	}
-	if len(m.FormerNodes) > 0 {
-		for _, e := range m.FormerNodes {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.LargestShardBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestShardBytes))
@@ -7824,9 +7381,6 @@ func (m *EraseStoreRequest) SizeVT() (n int) {
 	_ = l
 	if m.StoreId != 0 {
 		n += 9
-	}
-	if m.HasComparedWrites {
-		n += 3
 	}
 	if len(m.NodeStoreIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.NodeStoreIds)*8)) + len(m.NodeStoreIds)*8
@@ -9431,126 +8985,6 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LostAddresses = append(m.LostAddresses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 62:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
-					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
-			}
-		case 63:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unsurveyed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Unsurveyed == nil {
-				m.Unsurveyed = &UnsurveyedStores{}
-			}
-			if err := m.Unsurveyed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 64:
 			if wireType == 1 {
 				var v uint64
@@ -9602,204 +9036,6 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredStoreIds", wireType)
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *UnsurveyedStores) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: UnsurveyedStores: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UnsurveyedStores: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.StoreIds = append(m.StoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.StoreIds) == 0 {
-					m.StoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.StoreIds = append(m.StoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreIds", wireType)
-			}
-		case 2:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.MembershipVersions = append(m.MembershipVersions, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.MembershipVersions) == 0 {
-					m.MembershipVersions = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.MembershipVersions = append(m.MembershipVersions, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field MembershipVersions", wireType)
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
-			}
-			m.TopologyVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TopologyVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex
@@ -11009,44 +10245,6 @@ func (m *RecoveryOrigin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
-			}
-			m.LastWriteTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
-			}
-			m.LastWriteIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11512,64 +10710,6 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastExpiryMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnmodifiedCopy = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
-			}
-			m.LastWriteTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
-			}
-			m.LastWriteIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12220,16 +11360,6 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitReplicas = bool(v != 0)
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerStoreId", wireType)
-			}
-			m.CallerStoreId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CallerStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProbedNodeId", wireType)
@@ -12989,64 +12119,6 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnmodifiedCopy = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
-			}
-			m.LastWriteTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
-			}
-			m.LastWriteIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13843,60 +12915,6 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFenced = bool(v != 0)
-		case 61:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerNodes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerNodes = append(m.FormerNodes, &NodeDescriptor{})
-			if err := m.FormerNodes[len(m.FormerNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 62:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LargestShardBytes", wireType)
@@ -14792,26 +13810,6 @@ func (m *EraseStoreRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasComparedWrites", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasComparedWrites = bool(v != 0)
 		case 61:
 			if wireType == 1 {
 				var v uint64
@@ -18443,130 +17441,6 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.LostAddresses = append(m.LostAddresses, stringValue)
-			iNdEx = postIndex
-		case 62:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.DiscardedStoreIds) == 0 {
-					m.DiscardedStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.DiscardedStoreIds = append(m.DiscardedStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedStoreIds", wireType)
-			}
-		case 63:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unsurveyed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Unsurveyed == nil {
-				m.Unsurveyed = &UnsurveyedStores{}
-			}
-			if err := m.Unsurveyed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 64:
 			if wireType == 1 {
 				var v uint64
@@ -18618,204 +17492,6 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredStoreIds", wireType)
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *UnsurveyedStores) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: UnsurveyedStores: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UnsurveyedStores: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.StoreIds = append(m.StoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.StoreIds) == 0 {
-					m.StoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.StoreIds = append(m.StoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreIds", wireType)
-			}
-		case 2:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.MembershipVersions = append(m.MembershipVersions, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.MembershipVersions) == 0 {
-					m.MembershipVersions = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.MembershipVersions = append(m.MembershipVersions, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field MembershipVersions", wireType)
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TopologyVersion", wireType)
-			}
-			m.TopologyVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TopologyVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		default:
 			iNdEx = preIndex
@@ -20022,44 +18698,6 @@ func (m *RecoveryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
-			}
-			m.LastWriteTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
-			}
-			m.LastWriteIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20522,64 +19160,6 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastExpiryMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnmodifiedCopy = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
-			}
-			m.LastWriteTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
-			}
-			m.LastWriteIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21234,16 +19814,6 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitReplicas = bool(v != 0)
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerStoreId", wireType)
-			}
-			m.CallerStoreId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CallerStoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProbedNodeId", wireType)
@@ -22015,64 +20585,6 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksSpace = bool(v != 0)
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmodifiedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnmodifiedCopy = bool(v != 0)
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteTerm", wireType)
-			}
-			m.LastWriteTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 62:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWriteIndex", wireType)
-			}
-			m.LastWriteIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWriteIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22885,60 +21397,6 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFenced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFenced = bool(v != 0)
-		case 61:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormerNodes", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FormerNodes = append(m.FormerNodes, &NodeDescriptor{})
-			if err := m.FormerNodes[len(m.FormerNodes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 62:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LargestShardBytes", wireType)
@@ -23834,26 +22292,6 @@ func (m *EraseStoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoreId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasComparedWrites", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasComparedWrites = bool(v != 0)
 		case 61:
 			if wireType == 1 {
 				var v uint64
