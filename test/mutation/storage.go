@@ -7,6 +7,11 @@ var salvageTests = []testName{{"internal/storage/engine", "TestSalvage_KeepsEver
 // storageMutations each break one rule that limits or reports the cost of damage.
 var storageMutations = []mutation{
 	{
+		name:         "tables_with_tombstones_stay_queued",
+		replacements: []replacement{{"internal/storage/engine/stats.go", "dropPendingTableStats(e.db)", ""}},
+		tests:        []testName{{"internal/storage/engine", "TestFlush_OfTombstonesQueuesNoTableForStatistics"}},
+	},
+	{
 		name:         "read_error_fails_the_next_request",
 		replacements: []replacement{{"internal/node/reader.go", "if items[index].err != nil {", "if items[index].err != nil {\nitems[len(items)-1].err = items[index].err\nitems = items[:len(items)-1]"}},
 		tests:        []testName{{"internal/testkit/sim", "TestReadError_BelongsOnlyToItsOwnRequest"}},

@@ -53,6 +53,7 @@ func (e *Engine) refreshStats() {
 	if len(e.GetDamage()) > 0 {
 		wakeup.Signal(e.damage.wakeup)
 	}
+	dropPendingTableStats(e.db)
 	refreshNumber := e.refreshCount.Add(1)
 	e.storeMetrics(refreshNumber, e.db.Metrics())
 }

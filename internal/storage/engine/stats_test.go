@@ -21,3 +21,20 @@ func TestStats_IgnoreARefreshThatEndsAfterALaterOne(t *testing.T) {
 		require.Positive(t, engine.GetStats().TableBytes)
 	})
 }
+
+func TestFlush_OfTombstonesQueuesNoTableForStatistics(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine, _ := openTestEngine(t, simdisk.New(1))
+		defer engine.Close()
+		var model shardModel
+		for round := range 40 {
+			records := makeRecords(testSpans[0], round+1, 2, 0)
+			records[string(makeKey(testSpans[0], round))] = ""
+			model = model.applyRecords(records, 1)
+			require.NoError(t, flushRecords(engine, testSpans[0], records, model))
+			synctest.Wait()
+			require.Zero(t, engine.db.Metrics().Table.PendingStatsCollectionCount, "round %d", round)
+		}
+		require.Positive(t, engine.GetStats().CompactionBytes)
+	})
+}
