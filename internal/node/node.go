@@ -174,7 +174,7 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	if err := n.directory.discardPreparedJoin(); err != nil {
 		return err
 	}
-	topology, err := n.directory.loadTopology(func(stored *nodev1.Topology) error { return n.checkPeerReleases(ctx, identity, stored) })
+	topology, needsMark, err := n.directory.loadTopology()
 	if err != nil {
 		return err
 	}
@@ -187,6 +187,15 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	}
 	if err := topology.CheckLostNodes(); err != nil {
 		return err
+	}
+	if err := n.checkPeerReleases(ctx, identity, topology); err != nil {
+		return err
+	}
+	// After each refusal above, the release that has written the directory can still open it.
+	if needsMark {
+		if err := n.directory.writeTopology(topology); err != nil {
+			return err
+		}
 	}
 	if err := n.directory.checkSubdirectories(identity); err != nil {
 		return err

@@ -14,8 +14,8 @@ import (
 // maxReleaseQueryCount bounds the connections of checkPeerReleases.
 const maxReleaseQueryCount = 64
 
-// checkPeerReleases fails if a node of the cluster answers with a release that this one does not run beside. It precedes
-// every change of the store, so that the previous binary can still open it. Only a start refuses: otherwise one node
+// checkPeerReleases fails if a node of the cluster answers with a release that this one does not run beside. A peer checks
+// its caller with GetTopology, so the node must already serve its topology. Only a start refuses: otherwise one node
 // that returns with an old binary would stop all others. The transport and the controller exclude such a node.
 func (n *Node) checkPeerReleases(ctx context.Context, identity *nodev1.Identity, topology *nodev1.Topology) error {
 	if format.GetReservedVersion(topology) >= format.CurrentVersion {

@@ -29,27 +29,21 @@ func getFileVersion(topology *nodev1.Topology) uint32 {
 	return min(format.GetReservedVersion(topology), format.CurrentVersion)
 }
 
-// loadTopology raises the version of the file to that of the topology, unless check refuses the topology.
-func (d directory) loadTopology(check func(*nodev1.Topology) error) (*nodev1.Topology, error) {
+// loadTopology also reports whether the file needs writeTopology before the store opens,
+// because an older release has given it a lower version than this one may write.
+func (d directory) loadTopology() (topology *nodev1.Topology, needsMark bool, err error) {
 	path := d.joinPath(topologyName)
 	payload, fileVersion, err := disk.ReadVersionedFile(d.fs, path, format.CurrentVersion)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", err, disk.ErrCorrupt)
+		return nil, false, fmt.Errorf("%w: %w", err, disk.ErrCorrupt)
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	topology := &nodev1.Topology{}
+	topology = &nodev1.Topology{}
 	if err := topology.UnmarshalVT(payload); err != nil {
-		return nil, fmt.Errorf("decode %s: %w: %w", path, err, disk.ErrCorrupt)
+		return nil, false, fmt.Errorf("decode %s: %w: %w", path, err, disk.ErrCorrupt)
 	}
-	if err := check(topology); err != nil {
-		return nil, err
-	}
-	// An older release has written a lower version, also with a reservation.
-	if fileVersion < getFileVersion(topology) {
-		err = d.writeTopology(topology)
-	}
-	return topology, err
+	return topology, fileVersion < getFileVersion(topology), nil
 }
 
 // RestoreVersion is the version of a restored cluster's topology until its controller changes that.

@@ -37,6 +37,13 @@ type releasedCluster struct {
 	t          *testing.T
 }
 
+// wrapBinary hides the development cluster's ONELOG_CLUSTER_ID, which release 1.0.0 refuses as an unknown setting.
+func wrapBinary(t *testing.T, binary string) string {
+	path := filepath.Join(t.TempDir(), "onelog")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "#!/bin/sh\nexec env -u ONELOG_CLUSTER_ID '%s' \"$@\"\n", binary), 0o700))
+	return path
+}
+
 // startReleasedCluster lets the released binary run init, because this release refuses its nodes.
 func startReleasedCluster(t *testing.T, released string, nodeCount, replicaCount int) releasedCluster {
 	link := newBinaryLink(t, devtest.BuildBinary(t))
@@ -141,7 +148,7 @@ func TestExternalUpgrade_OpensAnOlderClusterOnlyAfterAStopOfAllNodes(t *testing.
 	for commit, version := range olderReleases {
 		t.Run(fmt.Sprintf("v%d_%s", version, commit), func(t *testing.T) {
 			t.Parallel()
-			released, current := buildReleasedBinary(t, commit), devtest.BuildBinary(t)
+			released, current := wrapBinary(t, buildReleasedBinary(t, commit)), devtest.BuildBinary(t)
 			c := startReleasedCluster(t, released, 5, 5)
 			c.RequireSuccess("bench", "--rate", "1000", "--keys", "2000", "--warmup", "0s", "--duration", "3s")
 			writeContent(t, c.connectStream())
