@@ -18,7 +18,7 @@ type Config struct {
 	// other clusters are skipped. "onelog status" shows both. The name is the nodes'
 	// --cluster-name. The ID is unique, and a restored cluster has a new one.
 	// ClusterID defaults to the environment variable ONELOG_CLUSTER_ID. Several endpoints
-	// require it, unless they belong to a cluster of "onelog dev".
+	// require it, unless they belong to a local cluster of "onelog dev".
 	ClusterName string
 	ClusterID   uint64
 	// TLS holds the client's certificate and the cluster's CA. Nil means plaintext.

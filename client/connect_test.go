@@ -113,7 +113,7 @@ func TestNew_RequiresAClusterIDWithSeveralEndpoints(t *testing.T) {
 		"no ID":              {config: client.Config{Endpoints: allEndpoints}, expected: "set ONELOG_CLUSTER_ID"},
 		"only a name":        {config: client.Config{Endpoints: allEndpoints, ClusterName: "a"}, clusterName: "a", expected: "set ONELOG_CLUSTER_ID"},
 		"one endpoint":       {config: client.Config{Endpoints: []string{allEndpoints[0], allEndpoints[0]}}},
-		"dev cluster":        {config: client.Config{Endpoints: allEndpoints}, clusterName: "dev"},
+		"remote dev cluster": {config: client.Config{Endpoints: allEndpoints}, clusterName: "dev", expected: "set ONELOG_CLUSTER_ID"},
 		"variable":           {config: client.Config{Endpoints: allEndpoints}, variable: "7"},
 		"other cluster":      {config: client.Config{Endpoints: allEndpoints}, variable: "8", expected: "expected ID 8"},
 		"malformed variable": {config: client.Config{Endpoints: allEndpoints}, variable: "0x7", expected: `ONELOG_CLUSTER_ID: cluster ID "0x7"`},

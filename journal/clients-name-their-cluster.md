@@ -18,6 +18,8 @@ payment was applied in the old cluster. The count also refused correct clusters,
 
 - The Go client reads `ONELOG_CLUSTER_ID`, so a deployment changes, but no program's code.
 - A cluster named `dev` is exempt, so that the first steps need no setting. Endpoints of two answering clusters are still refused.
+  The name alone was not enough: a shared test cluster can have it too, so every endpoint must also be a loopback address. A list that
+  mixes a `dev` cluster with another local one can still select the `dev` cluster while the other is down.
 - `status` and `node list` are exempt, because they change nothing and `status` is where the ID comes from. The other administrative
   commands are not: without the count, `node drain` could reach a stray cluster.
 - The refusal does not print the ID that has answered, because that may be the wrong cluster's.

@@ -3,6 +3,7 @@ package discovery
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 
@@ -12,7 +13,7 @@ import (
 // ClusterIDVariable is the environment variable with the cluster ID of clients, commands and servers.
 const ClusterIDVariable = "ONELOG_CLUSTER_ID"
 
-// DevClusterName is the name of the clusters of "onelog dev", whose callers need no cluster ID.
+// DevClusterName is the name of the clusters of "onelog dev", whose local callers need no cluster ID.
 const DevClusterName = "dev"
 
 // ErrClusterIDRequired reports several endpoints without a cluster ID.
@@ -23,11 +24,18 @@ var ErrClusterIDRequired = errors.New("several endpoints require a cluster ID")
 // would be applied in each. A name does not prevent that, because it is not unique.
 func RequireClusterID(endpoints []string, expectedID uint64, answeringName string) error {
 	hasSeveral := slices.ContainsFunc(endpoints, func(endpoint string) bool { return endpoint != endpoints[0] })
-	if expectedID != 0 || !hasSeveral || answeringName == DevClusterName {
+	// A cluster on other machines may have that name too.
+	isDevCluster := answeringName == DevClusterName && !slices.ContainsFunc(endpoints, isRemoteAddress)
+	if expectedID != 0 || !hasSeveral || isDevCluster {
 		return nil
 	}
 	return retry.MarkPermanent(fmt.Errorf(`%w: set %s, --cluster-id or Config.ClusterID to the ID that "onelog status" shows for your cluster`,
 		ErrClusterIDRequired, ClusterIDVariable))
+}
+
+func isRemoteAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host != "localhost" && !net.ParseIP(host).IsLoopback()
 }
 
 // ParseClusterID returns 0 for the empty text.

@@ -2,6 +2,8 @@ package discovery_test
 
 import (
 	"context"
+	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +17,12 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 )
 
-// startTwoClusters returns a finder that reaches a second dev cluster at the address "other".
+const otherEndpoint = "localhost:9"
+
+// getEndpoint returns a loopback address that the finder of startTwoClusters maps to a node.
+func getEndpoint(nodeID uint32) string { return "127.0.0.1:" + strconv.Itoa(int(nodeID)) }
+
+// startTwoClusters returns a finder that reaches a second dev cluster at otherEndpoint.
 func startTwoClusters(t *testing.T) (finder discovery.Finder, first, second *servertest.Cluster) {
 	first, second = servertest.StartCluster(t), servertest.StartCluster(t)
 	for index, started := range []*servertest.Cluster{first, second} {
@@ -24,8 +31,11 @@ func startTwoClusters(t *testing.T) (finder discovery.Finder, first, second *ser
 		started.Topology.Store(topology)
 	}
 	return discovery.Finder{Dial: func(address string) (*grpc.ClientConn, error) {
-		if address == "other" {
+		if address == otherEndpoint {
 			return rpc.Dialer{Network: second.Network}.Dial(servertest.GetAddress(1))
+		}
+		if port, isEndpoint := strings.CutPrefix(address, "127.0.0.1:"); isEndpoint {
+			address = "node" + port + ":7401"
 		}
 		return rpc.Dialer{Network: first.Network}.Dial(address)
 	}}, first, second
@@ -36,7 +46,7 @@ func TestFindCluster_RefusesSlowEndpointOfAnotherCluster(t *testing.T) {
 		finder, _, second := startTwoClusters(t)
 		second.Nodes[1].Process.SetPaused(true)
 		time.AfterFunc(2*time.Second, func() { second.Nodes[1].Process.SetPaused(false) })
-		_, err := finder.FindCluster(t.Context(), []string{servertest.GetAddress(1), "other"})
+		_, err := finder.FindCluster(t.Context(), []string{getEndpoint(1), otherEndpoint})
 		require.ErrorContains(t, err, "different clusters")
 		require.True(t, retry.IsPermanent(err))
 	})
@@ -51,7 +61,7 @@ func TestFindCluster_RefusesEndpointOfAnotherClusterAfterAPauseOfTheCaller(t *te
 			time.Sleep(time.Until(resumeTime))
 			return dial(address)
 		}
-		_, err := finder.FindCluster(t.Context(), []string{servertest.GetAddress(1), "other"})
+		_, err := finder.FindCluster(t.Context(), []string{getEndpoint(1), otherEndpoint})
 		require.ErrorIs(t, err, discovery.ErrDifferentClusters)
 	})
 }
@@ -63,13 +73,12 @@ func TestFindCluster_SucceedsBeforeItsDeadlineWhileEndpointsAreSilent(t *testing
 		second.Nodes[1].Process.SetPaused(true)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		routing, err := finder.FindCluster(ctx, []string{servertest.GetAddress(1), servertest.GetAddress(2), "other"})
+		routing, err := finder.FindCluster(ctx, []string{getEndpoint(1), getEndpoint(2), otherEndpoint})
 		require.NoError(t, err)
 		require.Equal(t, first.Topology.Load().ClusterId, routing.ClusterId)
 	})
 }
 
-// The stray cluster lists the addresses of the silent nodes, so it seems to have all of the endpoints.
 func TestFindCluster_SelectsNoStrayEndpointWhileTheClusterIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		finder, first, second := startTwoClusters(t)
@@ -78,7 +87,7 @@ func TestFindCluster_SelectsNoStrayEndpointWhileTheClusterIsSilent(t *testing.T)
 		second.Topology.Store(topology)
 		first.Nodes[2].Process.SetPaused(true)
 		first.Nodes[3].Process.SetPaused(true)
-		endpoints := []string{"other", servertest.GetAddress(2), servertest.GetAddress(3)}
+		endpoints := []string{otherEndpoint, getEndpoint(2), getEndpoint(3)}
 		_, err := finder.FindCluster(t.Context(), endpoints)
 		require.ErrorIs(t, err, discovery.ErrClusterIDRequired)
 		require.True(t, retry.IsPermanent(err))
@@ -89,4 +98,10 @@ func TestFindCluster_SelectsNoStrayEndpointWhileTheClusterIsSilent(t *testing.T)
 		require.NoError(t, err)
 		require.Equal(t, finder.ClusterID, routing.ClusterId)
 	})
+}
+
+func TestRequireClusterID_ExemptsADevClusterOnlyAtLocalEndpoints(t *testing.T) {
+	require.NoError(t, discovery.RequireClusterID([]string{"127.0.0.1:1", "localhost:2", "[::1]:3"}, 0, "dev"))
+	require.ErrorIs(t, discovery.RequireClusterID([]string{"127.0.0.1:1", "node1.example.com:1"}, 0, "dev"), discovery.ErrClusterIDRequired)
+	require.ErrorIs(t, discovery.RequireClusterID([]string{"127.0.0.1:1", "127.0.0.1:2"}, 0, "onelog"), discovery.ErrClusterIDRequired)
 }

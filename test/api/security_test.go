@@ -123,7 +123,8 @@ func TestSecurity(t *testing.T) {
 	}
 	endpoints := "--endpoints=" + strings.Join(c.endpoints, ",")
 	require.Contains(t, c.newCommandLine("owner").requireStatus(t, 1, "init", "--replicas", "3", endpoints).stderr, "requires an administrator")
-	c.newCommandLine("admin").requireStatus(t, 0, "init", "--shards", "4", "--replicas", "3", endpoints)
+	created := c.newCommandLine("admin").requireStatus(t, 0, "init", "--json", "--shards", "4", "--replicas", "3", endpoints)
+	t.Setenv("ONELOG_CLUSTER_ID", getField(t, created.stdout, "cluster_id"))
 	c.newCommandLine("owner").requireStatus(t, 0, "put", "{a}/secret", secretValue, endpoints)
 	c.newCommandLine("admin").requireStatus(t, 0, "status", endpoints)
 	commandLine{}.requireStatus(t, 1, "get", "{a}/secret", endpoints, "--timeout", "1s")

@@ -10,14 +10,14 @@ import (
 )
 
 func TestCommands_UseNoStrayEndpointWhileTheirClusterIsDown(t *testing.T) {
-	options := devcluster.Options{NodeCount: 1, ShardCount: 1}
+	options := devcluster.Options{NodeCount: 1, ShardCount: 1, ServerArguments: []string{"--cluster-name", "onelog"}}
 	stopped, stray := &testCluster{Cluster: clustertest.Start(t, options), t: t}, clustertest.Start(t, options)
-	strayID := stray.WaitHealthy().ClusterID
 	stopped.applyToNodes(stopped.Kill, 1)
 	stray.Endpoints = slices.Concat(stopped.Endpoints, stray.Endpoints)
 	for _, arguments := range [][]string{{"put", "key", "value"}, {"set-replicas", "1"}} {
-		stray.RequireTimeout("has only 1 of 2 endpoints", arguments...)
-		stray.RequireSuccess(append(arguments, "--cluster-id", fmt.Sprint(strayID))...)
+		stray.RequireFailure("several endpoints require a cluster ID", arguments...)
+		stray.RequireTimeout("expected ID", append(arguments, "--cluster-id", fmt.Sprint(stopped.GetShape().ClusterID))...)
+		stray.RequireSuccess(append(arguments, "--cluster-id", fmt.Sprint(stray.GetShape().ClusterID))...)
 	}
 }
 
