@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shard"
@@ -16,9 +19,15 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// maxChecksumCount bounds the views that wait to be checksummed. A replica
-// skips a request beyond it, and reports that.
-const maxChecksumCount = 64
+const (
+	// maxChecksumCount bounds the views that wait to be checksummed. A replica
+	// skips a request beyond it, and reports that.
+	maxChecksumCount = 64
+	// checksumSlotCount of them are read at a time.
+	checksumSlotCount = 4
+	// defaultChecksumRate, in bytes per second, is apart from the snapshot rate, so that a scrub never slows a repair.
+	defaultChecksumRate = 256 << 20
+)
 
 // checksumPosition includes the replica, because a recovery replaces it with one whose log reuses the indexes.
 type checksumPosition struct{ replicaID, index uint64 }
@@ -38,9 +47,16 @@ type checksumResult struct {
 
 // checksumRegistry holds each shard's latest checksum.
 type checksumRegistry struct {
+	slots *semaphore.Weighted
+	rate  *rate.Limiter
+
 	mutex        sync.Mutex
 	latest       map[uint32]*checksumResult
 	runningCount int
+}
+
+func (c *checksumRegistry) initialize(bytesPerSecond int64) {
+	c.slots, c.rate = semaphore.NewWeighted(checksumSlotCount), snapshot.NewLimiter(bytesPerSecond)
 }
 
 // beginChecksum returns nil if too many checksums are running.
@@ -97,17 +113,17 @@ func (w *worker) ComputeChecksum(r *shard.Shard) {
 	if result == nil {
 		return
 	}
-	source, err := w.captureReplica(w.shards[r.GetShard()])
+	source, err := s.transfers.CaptureApplied(r)
 	if result.err = err; err != nil {
 		s.checksums.endChecksum(result)
 		return
 	}
 	compute := func() {
 		defer s.checksums.endChecksum(result)
-		defer source.view.Close()
-		if result.err = s.snapshots.checksumSlots.Acquire(result.ctx, 1); result.err == nil {
-			defer s.snapshots.checksumSlots.Release(1)
-			result.checksum, err = snapshot.ComputeChecksum(result.ctx, source.state, source.view, s.snapshots.checksumRate)
+		defer source.View.Close()
+		if result.err = s.checksums.slots.Acquire(result.ctx, 1); result.err == nil {
+			defer s.checksums.slots.Release(1)
+			result.checksum, err = snapshot.ComputeChecksum(result.ctx, source.State, source.View, s.checksums.rate)
 			result.err = s.checkReadError(err)
 		}
 	}
@@ -168,11 +184,11 @@ func (s *store) verifyFiles(ctx context.Context, shard uint32, index uint64) err
 	if err := s.verifyTables(ctx, shard); err != nil {
 		return err
 	}
-	return s.checkIntact(shard)
+	return s.engine.CheckIntact(shard)
 }
 
 func (s *store) limitChecksumRate(ctx context.Context) func(size int) error {
-	return func(size int) error { return snapshot.WaitForBytes(ctx, s.snapshots.checksumRate, size) }
+	return func(size int) error { return snapshot.WaitForBytes(ctx, s.checksums.rate, size) }
 }
 
 // verifyTables reads a shard's own tables from the device, and starts a repair if one is damaged.

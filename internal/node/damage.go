@@ -2,13 +2,11 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -99,12 +97,4 @@ func (s *store) checkAppliedEntryError(shard uint32, err error) error {
 		}
 	})
 	return err
-}
-
-// checkIntact refuses a damaged replica as the source of a snapshot.
-func (s *store) checkIntact(shard uint32) error {
-	if s.engine.GetDamage()[shard] != "" {
-		return fmt.Errorf("%w of shard %d", engine.ErrDamaged, shard)
-	}
-	return nil
 }

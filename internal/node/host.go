@@ -22,7 +22,7 @@ const (
 	reservePercent = 150
 )
 
-// The methods below, and those in call.go, catch_up.go, reader.go, snapshot_send.go and checksum.go, implement shard.Host.
+// The methods below, and those in call.go, catch_up.go, reader.go, transfer_host.go and checksum.go, implement shard.Host.
 
 func (w *worker) GetLink(nodeID uint32) consensus.Link { return w.getLink(nodeID) }
 

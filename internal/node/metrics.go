@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dorellpay/onelog/internal/node/transfer"
 )
 
 // metrics are the counters that outlive a store.
@@ -13,7 +15,7 @@ type metrics struct {
 	electionCount, transferCount              atomic.Uint64
 	membershipChangeCount, erasedCount        atomic.Uint64
 	snapshotSentCount, snapshotInstalledCount atomic.Uint64
-	snapshotSentBytes, snapshotReceivedBytes  atomic.Uint64
+	transfers                                 transfer.Counters
 	repairedCount                             atomic.Uint64
 	refusals                                  refusalCounts
 
@@ -52,8 +54,8 @@ func (m *metrics) collectCounters() map[string]uint64 {
 		"replicas_repaired":       m.repairedCount.Load(),
 		"snapshots_sent":          m.snapshotSentCount.Load(),
 		"snapshots_installed":     m.snapshotInstalledCount.Load(),
-		"snapshot_sent_bytes":     m.snapshotSentBytes.Load(),
-		"snapshot_received_bytes": m.snapshotReceivedBytes.Load(),
+		"snapshot_sent_bytes":     m.transfers.SentBytes.Load(),
+		"snapshot_received_bytes": m.transfers.ReceivedBytes.Load(),
 	}
 	m.refusals.addToCounters(counters)
 	addLatencyCounters(counters, WriteLatencyPrefix, m.writeLatency.total)

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dorellpay/onelog/internal/node/transfer"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -28,15 +29,15 @@ type recoveryGuard struct {
 }
 
 func newRecoveryGuard() *recoveryGuard {
-	return &recoveryGuard{stepSlots: semaphore.NewWeighted(maxSnapshotCount)}
+	return &recoveryGuard{stepSlots: semaphore.NewWeighted(transfer.MaxCount)}
 }
 
 // beginRecovery waits for the steps in progress, so a status with recoveryID shows their results.
 func (g *recoveryGuard) beginRecovery(ctx context.Context, recoveryID uint64) error {
-	if err := g.stepSlots.Acquire(ctx, maxSnapshotCount); err != nil {
+	if err := g.stepSlots.Acquire(ctx, transfer.MaxCount); err != nil {
 		return err
 	}
-	defer g.stepSlots.Release(maxSnapshotCount)
+	defer g.stepSlots.Release(transfer.MaxCount)
 	g.recoveryID.Store(max(recoveryID, g.recoveryID.Load()))
 	return g.checkRecoveryID(recoveryID)
 }
@@ -91,7 +92,7 @@ func (v *service) BeginRecovery(ctx context.Context, request *nodev1.BeginRecove
 		if request.StoreId != s.identity.StoreId {
 			return nil, fmt.Errorf("%w: store ID %016x, expected %016x", errConditionFailed, s.identity.StoreId, request.StoreId)
 		}
-		s.snapshots.recovery.largestShardBytes.Store(s.engine.GetLargestRawShardSize())
-		return &nodev1.Empty{}, s.snapshots.recovery.beginRecovery(ctx, request.RecoveryId)
+		s.recovery.largestShardBytes.Store(s.engine.GetLargestRawShardSize())
+		return &nodev1.Empty{}, s.recovery.beginRecovery(ctx, request.RecoveryId)
 	})
 }

@@ -27,7 +27,7 @@ func (v *service) SetRecoveryTopology(ctx context.Context, request *nodev1.SetRe
 
 // adoptFence adopts the topology that commit returns, if condition holds.
 func (s *store) adoptFence(ctx context.Context, condition *nodev1.RecoveryCondition, commit func(context.Context) (*nodev1.Topology, error)) error {
-	return s.snapshots.recovery.runStep(ctx, condition, func() error {
+	return s.recovery.runStep(ctx, condition, func() error {
 		if err := s.checkReplicaPositions(ctx, condition); err != nil {
 			return err
 		}

@@ -17,7 +17,6 @@ import (
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/priority"
-	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -154,10 +153,10 @@ func (r *repair) replaceTables(ctx context.Context) error {
 
 // runReplacement refuses to run replace beside a snapshot's installation or an erasure.
 func (s *store) runReplacement(shard uint32, replace func() error) error {
-	if _, inProgress := s.snapshots.replacing.LoadOrStore(shard, true); inProgress {
+	if _, inProgress := s.replacing.LoadOrStore(shard, true); inProgress {
 		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, shard)
 	}
-	defer s.snapshots.replacing.Delete(shard)
+	defer s.replacing.Delete(shard)
 	return replace()
 }
 
@@ -213,7 +212,7 @@ func (r *repair) getPosition() []byte {
 
 func (r *repair) listConnectedSources(sources []*nodev1.Member) []*nodev1.Member {
 	return slices.DeleteFunc(slices.Clone(sources), func(source *nodev1.Member) bool {
-		return source.NodeId != r.store.identity.NodeId && !r.store.isConnected(source.NodeId)
+		return source.NodeId != r.store.identity.NodeId && !r.store.peers.IsConnected(source.NodeId)
 	})
 }
 
@@ -246,13 +245,6 @@ func (r *repair) readSources(ctx context.Context) error {
 	}
 }
 
-// isConnected also asks for the connection, which no other replica may need.
-func (s *store) isConnected(nodeID uint32) bool {
-	peer := s.transport.GetPeer(nodeID)
-	peer.Require()
-	return peer.GetLiveStoreID() != 0
-}
-
 func (r *repair) readSource(ctx context.Context, source *nodev1.Member, allowsDamage bool) error {
 	position := &nodev1.Repair{LastKey: r.getPosition(), AllowsDamage: allowsDamage}
 	return r.streamRecords(ctx, source, position, r.acceptState, r.installer.Add)
@@ -264,7 +256,7 @@ func (r *repair) callSource(
 	call func(context.Context, context.CancelCauseFunc, nodev1.NodeClient, *nodev1.ReplicaRequest) error,
 ) error {
 	s := r.store
-	connection, err := s.dialNode(source.NodeId)
+	connection, err := s.peers.DialNode(source.NodeId)
 	if err != nil {
 		return err
 	}
@@ -272,7 +264,7 @@ func (r *repair) callSource(
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	if source.NodeId != s.identity.NodeId {
-		s.watchConnectedPeer(ctx, abort, source.NodeId)
+		s.peers.WatchConnectedPeer(ctx, abort, source.NodeId)
 	}
 	client, replicaID := nodev1.NewNodeClient(connection), source.ReplicaId
 	if replicaID == 0 {
@@ -297,17 +289,14 @@ func (r *repair) streamRecords(
 		if err != nil {
 			return err
 		}
-		receive := snapshot.ObserveState(s.watchChunks(chunks.Recv, transferTimeout, abort), func(state *nodev1.AppliedState) error {
-			return visitState(ctx, state)
-		})
-		_, err = snapshot.Read(ctx, receive, s.snapshots.receiveRate, func(key, record []byte) error {
+		visit := func(state *nodev1.AppliedState) error { return visitState(ctx, state) }
+		return s.transfers.ReadRecords(ctx, abort, chunks.Recv, visit, func(key, record []byte) error {
 			// A source of format version 2 starts at the first key.
 			if r.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, position.LastKey) <= 0 {
 				return nil
 			}
 			return add(key, record)
 		})
-		return err
 	})
 }
 

@@ -45,7 +45,7 @@ func (s *store) sendStoredEntries(request *nodev1.ReplicaRequest, send func(*nod
 func (s *store) fetchEntries(ctx context.Context, shard uint32, stored logstore.ShardLog, firstIndex uint64, membership *nodev1.Membership) ([]*raftpb.Entry, error) {
 	failures := []error{fmt.Errorf("entry %d of shard %d is damaged, and no peer has sent one with its term", firstIndex, shard)}
 	for _, member := range membership.Members {
-		if member.NodeId == s.identity.NodeId || !s.isConnected(member.NodeId) {
+		if member.NodeId == s.identity.NodeId || !s.peers.IsConnected(member.NodeId) {
 			continue
 		}
 		entries, err := s.fetchStoredEntries(ctx, shard, member, firstIndex)
@@ -63,7 +63,7 @@ func (s *store) fetchEntries(ctx context.Context, shard uint32, stored logstore.
 }
 
 func (s *store) fetchStoredEntries(ctx context.Context, shard uint32, member *nodev1.Member, firstIndex uint64) ([]*raftpb.Entry, error) {
-	connection, err := s.dialNode(member.NodeId)
+	connection, err := s.peers.DialNode(member.NodeId)
 	if err != nil {
 		return nil, err
 	}

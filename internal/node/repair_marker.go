@@ -24,7 +24,7 @@ func (s *store) maySkipMembership(ctx context.Context, shard uint32, state *node
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	return firstIndex > state.Index || !slices.ContainsFunc(state.Membership.Members, func(member *nodev1.Member) bool {
-		return member.NodeId != s.identity.NodeId && s.isConnected(member.NodeId) && s.hasOnlyNormalEntries(ctx, shard, member, firstIndex, state)
+		return member.NodeId != s.identity.NodeId && s.peers.IsConnected(member.NodeId) && s.hasOnlyNormalEntries(ctx, shard, member, firstIndex, state)
 	})
 }
 

@@ -26,17 +26,17 @@ func (s *store) readRepairPage(ctx context.Context, request *nodev1.ReplicaReque
 		return nil, err
 	}
 	if !request.Repair.GetAllowsDamage() {
-		if err := s.waitUntilApplied(ctx, request); err != nil {
+		if err := s.transfers.WaitUntilApplied(ctx, request); err != nil {
 			return nil, err
 		}
 	}
-	if err := s.snapshots.sendSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.snapshots.sendSlots.Release(1)
-	if page, err = s.readLoadedPage(ctx, request); errors.Is(err, consensus.ErrRefused) && request.Repair.GetAllowsDamage() {
-		page, err = s.readUnloadedPage(ctx, request)
-	}
+	err = s.transfers.RunInSendSlot(ctx, func() (err error) {
+		page, err = s.readLoadedPage(ctx, request)
+		if errors.Is(err, consensus.ErrRefused) && request.Repair.GetAllowsDamage() {
+			page, err = s.readUnloadedPage(ctx, request)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +46,8 @@ func (s *store) readRepairPage(ctx context.Context, request *nodev1.ReplicaReque
 
 func (s *store) readLoadedPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
 	return s.engine.ReadRepairPage(ctx, keyspace.GetSpan(request.ShardId, s.shardCount), repairPageSize, func() (*nodev1.AppliedState, *engine.View, error) {
-		source, err := s.captureShard(request.ShardId, s.captureRequestedKeys(request))
-		return source.state, source.view, err
+		source, err := s.transfers.CaptureRequested(request)
+		return source.State, source.View, err
 	})
 }
 

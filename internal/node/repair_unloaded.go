@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -43,7 +44,7 @@ func (s *store) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaReq
 		} else if index > commitIndex {
 			return nil, nil, fmt.Errorf("the tables of shard %d are at index %d, expected at most the commit index %d", shard, index, commitIndex)
 		}
-		view, err := s.engine.NewView(getFirstRequestedKey(request, span), span.End)
+		view, err := s.engine.NewView(transfer.GetFirstRequestedKey(request, span), span.End)
 		return &nodev1.AppliedState{Index: index}, view, err
 	})
 	if err != nil {

@@ -6,13 +6,11 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-// advanceFunc may flush later states on top of an installed one, and returns the last.
-type advanceFunc = func(installed *nodev1.AppliedState) *nodev1.AppliedState
 
 // replaceReplica replaces all of a shard's local state with the installer's
 // records and the state that decide returns: a snapshot, or a tombstone. decide
@@ -20,13 +18,13 @@ type advanceFunc = func(installed *nodev1.AppliedState) *nodev1.AppliedState
 //
 // The old replica is suspended first and its flush is awaited, so that no older
 // table lands on top. The engine changes before the log, as recovery expects.
-func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide func(*worker) (*nodev1.AppliedState, error), advance advanceFunc) error {
+func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide func(*worker) (*nodev1.AppliedState, error), advance transfer.AdvanceFunc) error {
 	// Only the store's own end may interrupt this, or the replica would stay suspended.
 	ctx, w := s.ctx, s.getWorker(shard)
-	if _, inProgress := s.snapshots.replacing.LoadOrStore(shard, true); inProgress {
+	if _, inProgress := s.replacing.LoadOrStore(shard, true); inProgress {
 		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, shard)
 	}
-	defer s.snapshots.replacing.Delete(shard)
+	defer s.replacing.Delete(shard)
 
 	var flushDone chan struct{}
 	next, err := callWorker(ctx, w, func() (*nodev1.AppliedState, error) {

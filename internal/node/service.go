@@ -11,10 +11,10 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
-	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -143,14 +143,14 @@ func (v *service) EraseReplica(ctx context.Context, request *nodev1.EraseReplica
 
 func (v *service) InstallSnapshot(stream nodev1.Node_InstallSnapshotServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
-		return nil, s.receiveSnapshot(ctx, abort, stream)
+		return nil, s.transfers.ReceiveSnapshot(ctx, abort, stream)
 	})
 	return err
 }
 
 func (v *service) ReadReplica(request *nodev1.ReplicaRequest, stream nodev1.Node_ReadReplicaServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
-		return nil, s.sendReplica(ctx, abort, request, stream.Send)
+		return nil, s.transfers.SendReplica(ctx, abort, request, stream.Send)
 	})
 	return err
 }
@@ -166,7 +166,7 @@ func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node
 		if request.Repair != nil {
 			return nil, s.sendStoredEntries(request, stream.Send)
 		}
-		return nil, s.sendLogTail(ctx, request, stream.Send)
+		return nil, s.transfers.SendLogTail(ctx, request, stream.Send)
 	})
 	return err
 }
@@ -176,28 +176,24 @@ func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_Rea
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err
 		}
-		captureState := func(w *worker, hosted *hostedReplica) (capture, error) {
+		captureState := func(replica *transfer.Replica) (transfer.Capture, error) {
+			w := s.getWorker(request.ShardId)
 			if request.Condition != nil {
 				if err := w.checkReplicaPosition(request.Condition, request.ShardId); err != nil {
-					return capture{}, err
+					return transfer.Capture{}, err
 				}
 			}
-			return w.captureWholeLog(hosted)
+			// Processing brings the replica's view of its log up to date.
+			w.processReplica(w.shards[request.ShardId])
+			return s.transfers.CaptureWholeLog(replica)
 		}
 		if !request.Local {
-			captureState = (*worker).captureReplica
+			captureState = s.transfers.CaptureApplied
 			if err := v.node.confirmLeadership(ctx, request.ShardId); err != nil {
 				return nil, err
 			}
 		}
-		// The caller cannot tell a longer wait from a hung node.
-		slotCtx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout/2)
-		defer cancel()
-		if s.shardReadSlots.Acquire(slotCtx, 1) != nil {
-			return nil, snapshot.ErrBusy
-		}
-		defer s.shardReadSlots.Release(1)
-		return nil, s.writeSnapshot(ctx, request.ShardId, captureState, limitSendTime(stream.Send, progressTimeout, abort))
+		return nil, s.transfers.SendShard(ctx, abort, request.ShardId, captureState, stream.Send)
 	})
 	return err
 }

@@ -53,7 +53,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
-	status.RecoveryId, status.LargestShardBytes = s.snapshots.recovery.recoveryID.Load(), s.snapshots.recovery.largestShardBytes.Load()
+	status.RecoveryId, status.LargestShardBytes = s.recovery.recoveryID.Load(), s.recovery.largestShardBytes.Load()
 	status.TableBytes, status.Load, status.LogPosition = tables.TableBytes, s.health.GetLoad(), s.getLogPosition()
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())

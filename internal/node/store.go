@@ -10,12 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
-	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
@@ -44,8 +42,9 @@ type store struct {
 	transport       *transport.Transport
 	workers         []*worker
 	readJobs        chan readJob
-	snapshots       snapshotLimits
-	shardReadSlots  *semaphore.Weighted
+	peers           *transfer.Peers
+	transfers       *transfer.Service
+	recovery        *recoveryGuard
 	checksums       checksumRegistry
 	scanJobs        chan readJob
 	repairWakeup    chan struct{}
@@ -56,6 +55,8 @@ type store struct {
 	// clientLoops excludes the loops of the workers: see selectLoop.
 	clientLoops     []*eventloop.Loop
 	stopClientLoops []func()
+	// replacing holds the IDs of the shards whose state is being replaced.
+	replacing sync.Map
 	// scanCount counts the admitted scans that have no reply yet.
 	scanCount atomic.Int32
 
@@ -96,16 +97,16 @@ func (c *Config) buildEngineOptions(d directory) engine.Options {
 func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s := &store{
 		node: n, config: &n.config, identity: identity, logger: n.config.Logger.With("node_id", identity.NodeId),
-		shardCount: uint32(len(n.LoadTopology().Shards) - 1), snapshots: newSnapshotLimits(n.config.SnapshotRate, cmp.Or(n.config.ChecksumRate, defaultChecksumRate)),
+		shardCount: uint32(len(n.LoadTopology().Shards) - 1), recovery: newRecoveryGuard(),
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
 		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
 		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor), repairWakeup: make(chan struct{}, 1),
-		shardReadSlots: semaphore.NewWeighted(snapshot.MaxShardReadCount),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
 	s.readers = health.NewReaders(readerCount, scannerCount, func() (int, int) { return len(s.readJobs), len(s.scanJobs) })
 	s.space.initialize()
+	s.checksums.initialize(cmp.Or(n.config.ChecksumRate, defaultChecksumRate))
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))
 	}
@@ -212,6 +213,8 @@ func (s *store) openFiles() (err error) {
 		return err
 	}
 	s.health.SetTransport(s.transport)
+	s.peers = &transfer.Peers{Transport: s.transport, LoadTopology: s.node.LoadTopology, Dial: s.config.Dial, StartJob: s.startJob}
+	s.transfers = newTransferService(s)
 	s.attachSteadyStore()
 	return s.recoverReplicas()
 }

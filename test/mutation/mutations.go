@@ -84,7 +84,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "log_tail_without_effects",
-		replacements: []replacement{{"internal/node/logtail.go", "request.State, request.Table = replayer.Export()", "request.State, _ = replayer.Export()"}},
+		replacements: []replacement{{"internal/node/transfer/logtail.go", "request.State, request.Table = replayer.Export()", "request.State, _ = replayer.Export()"}},
 		tests:        []testName{nameSimulationTest("TestSnapshot_ThatOutlastsTheRetentionCatchesUpUnderLoad")},
 	},
 	{

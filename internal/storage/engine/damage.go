@@ -247,3 +247,11 @@ func formatKey(key []byte) string {
 	}
 	return fmt.Sprintf("%s %.128q in slot %d", kind, key[keyspace.PrefixSize:], binary.BigEndian.Uint16(key))
 }
+
+// CheckIntact returns ErrDamaged if GetDamage lists shard.
+func (e *Engine) CheckIntact(shard uint32) error {
+	if e.GetDamage()[shard] != "" {
+		return fmt.Errorf("%w of shard %d", ErrDamaged, shard)
+	}
+	return nil
+}

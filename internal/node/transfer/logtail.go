@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"context"
@@ -22,9 +22,9 @@ import (
 //
 // After any error the replica starts from the last flushed state, and Raft continues from there.
 type logTail struct {
-	store  *store
-	source *snapshotSource
-	spool  *engine.Spool
+	service *Service
+	source  *snapshotSource
+	spool   *engine.Spool
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -33,8 +33,8 @@ type logTail struct {
 }
 
 // newLogTail returns an empty tail, which the caller closes.
-func (s *store) newLogTail(ctx context.Context, source *snapshotSource) *logTail {
-	t := &logTail{store: s, source: source, spool: s.engine.NewSpool()}
+func (s *Service) newLogTail(ctx context.Context, source *snapshotSource) *logTail {
+	t := &logTail{service: s, source: source, spool: s.config.Engine.NewSpool()}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	return t
 }
@@ -53,7 +53,7 @@ func (t *logTail) startReceiving(state *nodev1.AppliedState) error {
 
 func (t *logTail) reportError(err error) {
 	if err != nil && t.ctx.Err() == nil {
-		t.store.logger.Warn("the log tail of a snapshot is incomplete", "shard", t.source.target.ShardId, "peer_node_id", t.source.member.NodeId, "error", err)
+		t.service.config.Logger.Warn("the log tail of a snapshot is incomplete", "shard", t.source.target.ShardId, "peer_node_id", t.source.member.NodeId, "error", err)
 	}
 }
 
@@ -88,7 +88,7 @@ func (t *logTail) applyEntries(flushed *nodev1.AppliedState, reportProgress func
 			}
 		}
 		if err == nil {
-			err = t.store.checkReadError(t.store.engine.Flush(t.ctx, []engine.FlushRequest{request}))
+			err = t.service.config.Host.CheckReadError(t.service.config.Engine.Flush(t.ctx, []engine.FlushRequest{request}))
 		}
 		if err != nil {
 			t.reportError(err)
@@ -107,14 +107,14 @@ func (t *logTail) readFlushRequest(flushed *nodev1.AppliedState) (request engine
 		return request, err
 	}
 	shard := t.source.target.ShardId
-	maxSize := t.store.getWorker(shard).flusher.shardTrigger.memtable
+	maxSize := t.service.config.MaxFlushSize
 	for appliedSize := 0; err == nil && int64(appliedSize) < maxSize; {
 		var message []byte
 		if message, err = t.spool.ReadMessage(); err == nil {
 			appliedSize, err = appliedSize+len(message), applyBatch(message, replayer)
 		}
 	}
-	request.Span = keyspace.GetSpan(shard, t.store.shardCount)
+	request.Span = keyspace.GetSpan(shard, t.service.config.ShardCount)
 	request.State, request.Table = replayer.Export()
 	return request, err
 }
@@ -132,21 +132,21 @@ func applyBatch(message []byte, replayer *kv.Replayer) error {
 	return replayer.ApplyEntries(entries)
 }
 
-// sendLogTail sends a replica's entries as they commit, until ctx ends or the log has truncated the next one.
-func (s *store) sendLogTail(ctx context.Context, request *nodev1.ReplicaRequest, send func(*nodev1.EntryBatch) error) error {
+// SendLogTail sends a replica's entries as they commit, until ctx ends or the log has truncated the next one.
+func (s *Service) SendLogTail(ctx context.Context, request *nodev1.ReplicaRequest, send func(*nodev1.EntryBatch) error) error {
 	for nextIndex := request.Index + 1; ; {
 		pollTime := time.Now()
-		lastIndex, err := callReplica(ctx, s, request.ShardId, func(hosted *hostedReplica) (uint64, error) {
-			if err := s.checkSource(request, hosted); err != nil {
+		lastIndex, err := s.readIndex(ctx, request.ShardId, func(replica *Replica) (uint64, error) {
+			if err := s.checkSource(request, replica); err != nil {
 				return 0, err
 			}
-			return hosted.GetStoredCommitIndex(nextIndex)
+			return replica.GetStoredCommitIndex(nextIndex)
 		})
 		if err != nil {
 			return err
 		}
 		for nextIndex <= lastIndex {
-			entries, err := s.readAppliedEntries(request.ShardId, nextIndex, lastIndex+1)
+			entries, err := s.config.Host.ReadAppliedEntries(request.ShardId, nextIndex, lastIndex+1)
 			if err != nil {
 				return err
 			}

@@ -1,4 +1,4 @@
-package node
+package transfer
 
 import (
 	"cmp"
@@ -59,31 +59,40 @@ func (s *snapshotSource) newRequest(index uint64) *nodev1.ReplicaRequest {
 }
 
 // watchChunks counts the received bytes, and calls abort, which ends a receive that blocks, after timeout.
-func (s *store) watchChunks(receive snapshot.ReceiveFunc, timeout time.Duration, abort context.CancelCauseFunc) snapshot.ReceiveFunc {
+func (s *Service) watchChunks(receive snapshot.ReceiveFunc, timeout time.Duration, abort context.CancelCauseFunc) snapshot.ReceiveFunc {
 	return func() (*nodev1.SnapshotChunk, error) {
 		defer time.AfterFunc(timeout, func() { abort(snapshot.ErrStalled) }).Stop()
 		chunk, err := receive()
-		s.node.metrics.snapshotReceivedBytes.Add(uint64(len(chunk.GetRecords())))
+		s.config.Counters.ReceivedBytes.Add(uint64(len(chunk.GetRecords())))
 		return chunk, err
 	}
 }
 
-// receiveSnapshot serves InstallSnapshot. It lowers the priority of the goroutine.
-func (s *store) receiveSnapshot(ctx context.Context, abort context.CancelCauseFunc, stream nodev1.Node_InstallSnapshotServer) error {
-	receive := s.watchChunks(stream.Recv, progressTimeout, abort)
+// ReadRecords passes the state of a pulled snapshot to visitState, and its records to add. abort must end the stream.
+func (s *Service) ReadRecords(
+	ctx context.Context, abort context.CancelCauseFunc, receive snapshot.ReceiveFunc,
+	visitState func(*nodev1.AppliedState) error, add func(key, record []byte) error,
+) error {
+	_, err := snapshot.Read(ctx, snapshot.ObserveState(s.watchChunks(receive, transferTimeout, abort), visitState), s.receiveRate, add)
+	return err
+}
+
+// ReceiveSnapshot serves InstallSnapshot. It lowers the priority of the goroutine.
+func (s *Service) ReceiveSnapshot(ctx context.Context, abort context.CancelCauseFunc, stream nodev1.Node_InstallSnapshotServer) error {
+	receive := s.watchChunks(stream.Recv, ProgressTimeout, abort)
 	header, err := receive()
 	if err != nil {
 		return err
 	}
 	target := header.Target
-	if target.GetClusterId() != s.identity.ClusterId || target.StoreId != s.identity.StoreId || target.ShardId > s.shardCount {
+	if target.GetClusterId() != s.config.Identity.ClusterId || target.StoreId != s.config.Identity.StoreId || target.ShardId > s.config.ShardCount {
 		return fmt.Errorf("%w: the snapshot is for shard %d of store %016x in cluster %016x, but this is store %016x in cluster %016x",
-			consensus.ErrRefused, target.GetShardId(), target.GetStoreId(), target.GetClusterId(), s.identity.StoreId, s.identity.ClusterId)
+			consensus.ErrRefused, target.GetShardId(), target.GetStoreId(), target.GetClusterId(), s.config.Identity.StoreId, s.config.Identity.ClusterId)
 	}
-	if err := s.snapshots.receiveSlots.Acquire(ctx, 1); err != nil {
+	if err := s.receiveSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.snapshots.receiveSlots.Release(1)
+	defer s.receiveSlots.Release(1)
 	progress := &nodev1.InstallProgress{IsPulling: len(target.Sources) > 0}
 	if err := stream.Send(progress); err != nil {
 		return err
@@ -100,16 +109,18 @@ func (s *store) receiveSnapshot(ctx context.Context, abort context.CancelCauseFu
 	})
 }
 
-func (s *store) pullSnapshot(ctx context.Context, abort context.CancelCauseFunc, target *nodev1.SnapshotTarget, reportProgress func()) error {
+func (s *Service) pullSnapshot(ctx context.Context, abort context.CancelCauseFunc, target *nodev1.SnapshotTarget, reportProgress func()) error {
 	// A new replica may have no peer connection to any source yet.
-	candidates := slices.DeleteFunc(slices.Clone(target.Sources), func(source *nodev1.Member) bool { return s.transport.GetPeer(source.NodeId).GetLiveStoreID() == 0 })
+	candidates := slices.DeleteFunc(slices.Clone(target.Sources), func(source *nodev1.Member) bool {
+		return s.config.Peers.Transport.GetPeer(source.NodeId).GetLiveStoreID() == 0
+	})
 	if len(candidates) == 0 {
 		candidates = target.Sources
 	}
-	member := s.snapshots.sources.acquireSource(candidates)
-	defer s.snapshots.sources.releaseSource(member)
-	s.watchConnectedPeer(ctx, abort, member.NodeId)
-	connection, err := s.dialNode(member.NodeId)
+	member := s.sources.acquireSource(candidates)
+	defer s.sources.releaseSource(member)
+	s.config.Peers.WatchConnectedPeer(ctx, abort, member.NodeId)
+	connection, err := s.config.Peers.DialNode(member.NodeId)
 	if err != nil {
 		return err
 	}
@@ -133,27 +144,19 @@ func (s *store) pullSnapshot(ctx context.Context, abort context.CancelCauseFunc,
 	return nil
 }
 
-// installSnapshot builds tables from a stream and installs them in one step. See replaceReplica for advance.
-func (s *store) installSnapshot(ctx context.Context, target *nodev1.SnapshotTarget, receive snapshot.ReceiveFunc, advance advanceFunc) error {
-	installer := s.engine.NewInstaller(keyspace.GetSpan(target.ShardId, s.shardCount))
+// installSnapshot builds tables from a stream and installs them in one step. advance may be nil.
+func (s *Service) installSnapshot(ctx context.Context, target *nodev1.SnapshotTarget, receive snapshot.ReceiveFunc, advance AdvanceFunc) error {
+	installer := s.config.Engine.NewInstaller(keyspace.GetSpan(target.ShardId, s.config.ShardCount))
 	defer installer.Abort()
-	if err := s.limitSnapshotSize(ctx, target.ShardId, installer); err != nil {
+	if err := s.config.Host.LimitSnapshotSize(ctx, target.ShardId, installer); err != nil {
 		return err
 	}
-	state, err := snapshot.Read(ctx, receive, s.snapshots.receiveRate, installer.Add)
+	state, err := snapshot.Read(ctx, receive, s.receiveRate, installer.Add)
 	if err == nil {
 		err = installer.CheckSize()
 	}
 	if err != nil {
 		return err
 	}
-	return s.snapshots.recovery.runStep(ctx, target.Condition, func() error {
-		return s.replaceReplica(target.ShardId, installer, func(w *worker) (*nodev1.AppliedState, error) {
-			next, err := w.decideSnapshot(target, state)
-			if next != nil {
-				s.node.metrics.snapshotInstalledCount.Add(1)
-			}
-			return next, err
-		}, advance)
-	})
+	return s.config.Host.InstallSnapshot(ctx, target, state, installer, advance)
 }

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/node/transfer"
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// transferHost implements transfer.Host.
+type transferHost struct{ *store }
+
+// newTransferService requires the engine and the transport.
+func newTransferService(s *store) *transfer.Service {
+	return transfer.NewService(transfer.Config{
+		Host: transferHost{s}, Peers: s.peers, Engine: s.engine, Logger: s.logger, Identity: s.identity, Counters: &s.node.metrics.transfers,
+		ShardCount: s.shardCount, Rate: s.config.SnapshotRate, MaxFlushSize: s.workers[0].flusher.shardTrigger.memtable,
+	})
+}
+
+func (h transferHost) CallReplica(ctx context.Context, shard uint32, action func(*transfer.Replica) error) error {
+	_, err := callReplica(ctx, h.store, shard, func(hosted *hostedReplica) (struct{}, error) { return struct{}{}, action(hosted.Shard) })
+	return err
+}
+
+func (h transferHost) CallForCapture(shard uint32, action func(*transfer.Replica) error) error {
+	w := h.getWorker(shard)
+	_, err := callWorker(h.ctx, w, func() (struct{}, error) {
+		hosted := w.shards[shard]
+		if hosted == nil || hosted.suspended {
+			return struct{}{}, fmt.Errorf("%w: this node has no replica of shard %d", consensus.ErrRefused, shard)
+		}
+		return struct{}{}, action(hosted.Shard)
+	})
+	if errors.Is(err, errStoreClosed) || h.ctx.Err() != nil {
+		<-w.stopped
+	}
+	return err
+}
+
+func (h transferHost) ReadAppliedEntries(shard uint32, low, high uint64) ([]*raftpb.Entry, error) {
+	return h.readAppliedEntries(shard, low, high)
+}
+
+func (h transferHost) LimitSnapshotSize(ctx context.Context, shard uint32, installer *engine.Installer) error {
+	return h.limitSnapshotSize(ctx, shard, installer)
+}
+
+func (h transferHost) InstallSnapshot(
+	ctx context.Context, target *nodev1.SnapshotTarget, state *nodev1.AppliedState, installer *engine.Installer, advance transfer.AdvanceFunc,
+) error {
+	return h.recovery.runStep(ctx, target.Condition, func() error {
+		return h.replaceReplica(target.ShardId, installer, func(w *worker) (*nodev1.AppliedState, error) {
+			next, err := w.decideSnapshot(target, state)
+			if next != nil {
+				h.node.metrics.snapshotInstalledCount.Add(1)
+			}
+			return next, err
+		}, advance)
+	})
+}
+
+func (h transferHost) CheckReadError(err error) error { return h.checkReadError(err) }
+
+func (w *worker) SendSnapshot(r *consensus.Group, to *nodev1.Member) {
+	s, shard := w.store, r.GetShard()
+	target := &nodev1.SnapshotTarget{
+		ClusterId: s.identity.ClusterId, StoreId: to.StoreId, ShardId: shard, ReplicaId: to.ReplicaId,
+		Sources: r.ListSnapshotSources(to.ReplicaId), MinIndex: r.GetAppliedIndex(),
+	}
+	s.startJob(func() {
+		err := s.transfers.OfferSnapshot(s.ctx, target, to)
+		if err == nil {
+			s.node.metrics.snapshotSentCount.Add(1)
+		} else if s.ctx.Err() == nil {
+			s.logger.Warn("snapshot transfer failed", "shard", shard, "peer_node_id", to.NodeId, "error", err)
+		}
+		w.post(func() {
+			r.FinishSnapshot(to.ReplicaId, err == nil)
+			w.markShardDirty(shard)
+		})
+	})
+}
