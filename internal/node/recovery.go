@@ -78,7 +78,7 @@ func (s *store) recoverReplicas() error {
 		hosted := w.shards[shard]
 		w.removeReplica(hosted)
 		w.addUnloadedReplica(shard, flushedIndexes[shard], hosted.GetMembership().Version, cause)
-		w.unloaded[shard].hasState = true
+		w.unloaded[shard].HasState = true
 	}
 	for _, w := range s.workers {
 		for _, hosted := range w.replicas {
@@ -99,7 +99,7 @@ func (w *worker) loadReplica(shard uint32, applied *nodev1.AppliedState, stored 
 	case stored.TruncatedIndex > applied.Index:
 		return nil, false, fmt.Errorf("shard %d: the log starts after index %d, but the tables end at index %d: %w",
 			shard, stored.TruncatedIndex, applied.Index, disk.ErrCorrupt)
-	case !containsEntry(stored, applied.Index, applied.Term):
+	case !stored.ContainsEntry(applied.Index, applied.Term):
 		stored = w.resetLog(shard, applied, stored.HardState)
 	default:
 		keepsLog = true
@@ -107,21 +107,6 @@ func (w *worker) loadReplica(shard uint32, applied *nodev1.AppliedState, stored 
 	}
 	hosted, err := w.addReplica(shard, applied, stored)
 	return hosted, keepsLog, err
-}
-
-func containsEntry(stored logstore.ShardLog, index, term uint64) bool {
-	return index <= stored.LastIndex && findTerm(stored, index) == term
-}
-
-// findTerm requires an index from stored.TruncatedIndex to stored.LastIndex.
-func findTerm(stored logstore.ShardLog, index uint64) uint64 {
-	foundTerm := stored.TruncatedTerm
-	for _, run := range stored.Terms {
-		if run.FirstIndex <= index {
-			foundTerm = run.Term
-		}
-	}
-	return foundTerm
 }
 
 // resetLog makes a shard's log start after the engine's state. The term never decreases.

@@ -12,20 +12,30 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+type decideFunc = func(*worker) (*nodev1.AppliedState, error)
+
+// runReplacement refuses to run replace beside another installation of a snapshot, repair or erasure of the shard.
+func (s *store) runReplacement(shard uint32, replace func() error) error {
+	if _, inProgress := s.replacing.LoadOrStore(shard, true); inProgress {
+		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, shard)
+	}
+	defer s.replacing.Delete(shard)
+	return replace()
+}
+
 // replaceReplica replaces all of a shard's local state with the installer's
 // records and the state that decide returns: a snapshot, or a tombstone. decide
 // runs on the worker, and returns nil if there is nothing to do. advance may be nil.
 //
 // The old replica is suspended first and its flush is awaited, so that no older
 // table lands on top. The engine changes before the log, as recovery expects.
-func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide func(*worker) (*nodev1.AppliedState, error), advance transfer.AdvanceFunc) error {
+func (s *store) replaceReplica(shard uint32, installer *engine.Installer, decide decideFunc, advance transfer.AdvanceFunc) error {
+	return s.runReplacement(shard, func() error { return s.suspendAndReplace(shard, installer, decide, advance) })
+}
+
+func (s *store) suspendAndReplace(shard uint32, installer *engine.Installer, decide decideFunc, advance transfer.AdvanceFunc) error {
 	// Only the store's own end may interrupt this, or the replica would stay suspended.
 	ctx, w := s.ctx, s.getWorker(shard)
-	if _, inProgress := s.replacing.LoadOrStore(shard, true); inProgress {
-		return fmt.Errorf("%w: shard %d is being replaced", consensus.ErrRefused, shard)
-	}
-	defer s.replacing.Delete(shard)
-
 	var flushDone chan struct{}
 	next, err := callWorker(ctx, w, func() (*nodev1.AppliedState, error) {
 		next, err := decide(w)

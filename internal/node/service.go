@@ -157,14 +157,17 @@ func (v *service) ReadReplica(request *nodev1.ReplicaRequest, stream nodev1.Node
 
 func (v *service) ReadRepairPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
 	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.RepairPage, error) {
-		return s.readRepairPage(ctx, request)
+		if err := s.checkShard(request.ShardId); err != nil {
+			return nil, err
+		}
+		return s.repairs.ReadPage(ctx, request)
 	})
 }
 
 func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node_ReadLogTailServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if request.Repair != nil {
-			return nil, s.sendStoredEntries(request, stream.Send)
+			return nil, s.repairs.SendStoredEntries(request, stream.Send)
 		}
 		return nil, s.transfers.SendLogTail(ctx, request, stream.Send)
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
+	"github.com/dorellpay/onelog/internal/node/repair"
 	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
@@ -44,10 +45,10 @@ type store struct {
 	readJobs        chan readJob
 	peers           *transfer.Peers
 	transfers       *transfer.Service
+	repairs         *repair.Service
 	recovery        *recoveryGuard
 	checksums       checksumRegistry
 	scanJobs        chan readJob
-	repairWakeup    chan struct{}
 	topologyQueries topologyQueries
 	health          *health.Monitor
 	readers         *health.Readers
@@ -100,7 +101,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 		shardCount: uint32(len(n.LoadTopology().Shards) - 1), recovery: newRecoveryGuard(),
 		// Admission control bounds the jobs, so a worker never blocks on this channel.
 		readJobs: make(chan readJob, maxAdmittedCount*n.config.WorkerCount), scanJobs: make(chan readJob, maxScanCount),
-		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor), repairWakeup: make(chan struct{}, 1),
+		records: recordcache.New(n.config.MemoryBudget / recordCacheDivisor),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
@@ -130,7 +131,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(func() { s.health.WatchClientAddress(s.ctx) })
 	s.startJob(func() { s.health.Run(s.ctx, s.clientLoops) })
 	s.startJob(s.monitorSpace)
-	s.startJob(s.runRepairs)
+	s.startJob(func() { s.repairs.Run(s.ctx) })
 	s.startJob(s.clearTailLoss)
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
@@ -215,6 +216,7 @@ func (s *store) openFiles() (err error) {
 	s.health.SetTransport(s.transport)
 	s.peers = &transfer.Peers{Transport: s.transport, LoadTopology: s.node.LoadTopology, Dial: s.config.Dial, StartJob: s.startJob}
 	s.transfers = newTransferService(s)
+	s.repairs = newRepairService(s)
 	s.attachSteadyStore()
 	return s.recoverReplicas()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/node/health"
+	"github.com/dorellpay/onelog/internal/node/repair"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
@@ -92,7 +93,7 @@ type worker struct {
 	expectedShards []uint32
 	// tombstones holds, by shard, the highest replica ID that was erased.
 	tombstones map[uint32]uint64
-	unloaded   map[uint32]*unloadedReplica
+	unloaded   map[uint32]*repair.UnloadedReplica
 	// links is indexed by node ID, and unsent lists those with queued messages.
 	links, unsent []*link
 
@@ -126,7 +127,7 @@ func newWorker(s *store, index int) *worker {
 	w := &worker{
 		store: s, index: index, queueLimit: int(s.config.getQueueLimit()), loop: eventloop.New(),
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
-		unloaded: map[uint32]*unloadedReplica{},
+		unloaded: map[uint32]*repair.UnloadedReplica{},
 	}
 	w.health.Loop, w.health.Post = w.loop, w.post
 	w.flusher.initialize(s.config)

@@ -78,7 +78,7 @@ var absenceMutations = []mutation{
 	},
 	{
 		name:         "marker_outlives_repair",
-		replacements: []replacement{{"internal/node/repair.go", "w.store.config.Marker.ClearCurrent(t.shard)", ""}},
+		replacements: []replacement{{"internal/node/repair/target.go", "s.config.Marker.ClearCurrent(t.shard)", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
 	},
 	{

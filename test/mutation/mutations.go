@@ -69,12 +69,12 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "flush_during_repair",
-		replacements: []replacement{{"internal/node/repair.go", "hosted.flush.isHeld = true", "hosted.flush.isHeld = false"}},
+		replacements: []replacement{{"internal/node/repair_host.go", "hosted.flush.isHeld = true", "hosted.flush.isHeld = false"}},
 		tests:        []testName{nameSimulationTest("TestRepair_KeepsTheWritesDuringItsTransferThroughAPowerLoss")},
 	},
 	{
 		name:         "repair_resets_log",
-		replacements: []replacement{{"internal/node/repair.go", "w.store.log.GetShards()[t.shard])", "w.resetLog(t.shard, state, w.store.log.GetShards()[t.shard].HardState))\nt.entries = nil"}},
+		replacements: []replacement{{"internal/node/repair_host.go", "w.store.log.GetShards()[shard])", "w.resetLog(shard, state, w.store.log.GetShards()[shard].HardState))\nentries = nil"}},
 		tests:        []testName{nameSimulationTest("TestUnreadableState_OfFourReplicasIsRepairedWithoutALeader")},
 	},
 	{
@@ -296,7 +296,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "repair_waits_for_the_commit_index",
-		replacements: []replacement{{"internal/node/repair.go", "position.CommittedTerm = r.committedTerm", "position.CommittedTerm = 0"}},
+		replacements: []replacement{{"internal/node/repair/attempt.go", "position.CommittedTerm = a.committedTerm", "position.CommittedTerm = 0"}},
 		tests:        []testName{nameSimulationTest("TestUnreadableState_IsRepairedFromASourceThatLacksTheCommitIndex")},
 	},
 	{

@@ -61,7 +61,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "recover_applied_entries_only",
-		replacements: []replacement{{"internal/node/service.go", "w.captureWholeLog(hosted)", "w.captureReplica(hosted)"}},
+		replacements: []replacement{{"internal/node/service.go", "s.transfers.CaptureWholeLog(replica)", "s.transfers.CaptureApplied(replica)"}},
 		tests:        []testName{{"internal/recovery", "TestRecover_KeepsUnappliedEntriesOfBestLog"}},
 	},
 	{

@@ -3,7 +3,7 @@ package main
 func init() {
 	mutations = append(mutations, mutation{
 		name:         "marker_outlives_skipped_membership",
-		replacements: []replacement{{"internal/node/repair_marker.go", "e.GetType() != raftpb.EntryNormal", "false"}},
+		replacements: []replacement{{"internal/node/repair/marker.go", "e.GetType() != raftpb.EntryNormal", "false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
 	})
 }

@@ -53,7 +53,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "overlapping_damage_is_not_merged",
-		replacements: []replacement{{"internal/node/repair_pages.go", "r.mergePages(ctx, pages, position)", "r.mergePages(ctx, pages[:0], position)"}},
+		replacements: []replacement{{"internal/node/repair/pages.go", "a.mergePages(ctx, pages, position)", "a.mergePages(ctx, pages[:0], position)"}},
 		tests:        []testName{nameSimulationTest("TestBitFlips_InOverlappingBlocksOfAllReplicasAreRepaired")},
 	},
 	{
@@ -128,17 +128,17 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "unloaded_replica_is_no_source",
-		replacements: []replacement{{"internal/node/repair_unloaded.go", "AllowsDamage: true", "AllowsDamage: false"}},
+		replacements: []replacement{{"internal/node/repair/unloaded_pages.go", "AllowsDamage: true", "AllowsDamage: false"}},
 		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_AreSourcesOfARepair")},
 	},
 	{
 		name:         "unloaded_page_omits_the_log",
-		replacements: []replacement{{"internal/node/repair_unloaded.go", "snapshot.SetPageRecord(page, position, change.Key, change.Record)", ""}},
+		replacements: []replacement{{"internal/node/repair/unloaded_pages.go", "snapshot.SetPageRecord(page, position, change.Key, change.Record)", ""}},
 		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_AreSourcesOfARepair")},
 	},
 	{
 		name:         "damaged_log_needs_a_loaded_source",
-		replacements: []replacement{{"internal/node/recovery.go", ".hasState = true", ".hasState = false"}},
+		replacements: []replacement{{"internal/node/recovery.go", ".HasState = true", ".HasState = false"}},
 		tests:        []testName{nameSimulationTest("TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther")},
 	},
 	{
@@ -153,8 +153,8 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "unloaded_page_is_ahead_of_the_target",
-		replacements: []replacement{{"internal/node/repair_unloaded.go", "page.Index <= r.unloadedLog.HardState.Commit && ", ""}},
-		tests:        []testName{{"internal/node", "TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies"}},
+		replacements: []replacement{{"internal/node/repair/unloaded_pages.go", "page.Index <= a.unloadedLog.HardState.Commit && ", ""}},
+		tests:        []testName{{"internal/node/repair", "TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies"}},
 	},
 	{
 		name:         "outage_delays_reclaim",
@@ -163,7 +163,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "lagging_replica_is_no_source",
-		replacements: []replacement{{"internal/node/repair_unloaded.go", "case consensus.ContradictsHistory", "case page.Membership != nil || consensus.ContradictsHistory"}},
+		replacements: []replacement{{"internal/node/repair/unloaded_pages.go", "case consensus.ContradictsHistory", "case page.Membership != nil || consensus.ContradictsHistory"}},
 		tests:        []testName{nameSimulationTest("TestLaggingReplica_IsASourceOfARepairWithoutALeader")},
 	},
 	{

@@ -31,6 +31,22 @@ type ShardLog struct {
 	Terms          []TermRun `json:"terms"`
 }
 
+// ContainsEntry requires an index from TruncatedIndex on.
+func (l ShardLog) ContainsEntry(index, term uint64) bool {
+	return index <= l.LastIndex && l.FindTerm(index) == term
+}
+
+// FindTerm requires an index from TruncatedIndex to LastIndex.
+func (l ShardLog) FindTerm(index uint64) uint64 {
+	foundTerm := l.TruncatedTerm
+	for _, run := range l.Terms {
+		if run.FirstIndex <= index {
+			foundTerm = run.Term
+		}
+	}
+	return foundTerm
+}
+
 // extent is the run of one shard's live entries that one segment received. It
 // ends where the next extent starts.
 type extent struct {

@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"context"
@@ -24,41 +24,44 @@ import (
 // maxPageLagBytes bounds the entries that a repair fetches for one page, because it holds its replica's flushes.
 const maxPageLagBytes = 32 << 20
 
-func (s *store) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
-	shard, w := request.ShardId, s.getWorker(request.ShardId)
-	stored := s.log.GetShards()[shard]
-	checkSource := func() (struct{}, error) {
-		if request.ClusterId != s.identity.ClusterId || w.unloaded[shard] == nil || stored.ReplicaID != request.ReplicaId {
-			return struct{}{}, fmt.Errorf("%w: shard %d has no unloaded replica %d of cluster %016x here", consensus.ErrRefused, shard, request.ReplicaId, request.ClusterId)
+func (s *Service) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RepairPage, error) {
+	shard := request.ShardId
+	stored := s.config.Log.GetShards()[shard]
+	checkSource := func() error {
+		replica, err := s.config.Host.FindUnloadedReplica(ctx, shard)
+		if err != nil {
+			return err
 		}
-		return struct{}{}, nil
+		if request.ClusterId != s.config.Identity.ClusterId || replica == nil || stored.ReplicaID != request.ReplicaId {
+			return fmt.Errorf("%w: shard %d has no unloaded replica %d of cluster %016x here", consensus.ErrRefused, shard, request.ReplicaId, request.ClusterId)
+		}
+		return nil
 	}
-	if _, err := callWorker(ctx, w, checkSource); err != nil {
+	if err := checkSource(); err != nil {
 		return nil, err
 	}
-	span, commitIndex := keyspace.GetSpan(shard, s.shardCount), stored.HardState.Commit
-	page, err := s.engine.ReadRepairPage(ctx, span, repairPageSize, func() (*nodev1.AppliedState, *engine.View, error) {
-		index, err := s.engine.FindMinFlushedIndex(span, stored.ReplicaID)
+	span, commitIndex := keyspace.GetSpan(shard, s.config.ShardCount), stored.HardState.Commit
+	page, err := s.config.Engine.ReadRepairPage(ctx, span, repairPageSize, func() (*nodev1.AppliedState, *engine.View, error) {
+		index, err := s.config.Engine.FindMinFlushedIndex(span, stored.ReplicaID)
 		if err != nil {
 			return nil, nil, err
 		} else if index > commitIndex {
 			return nil, nil, fmt.Errorf("the tables of shard %d are at index %d, expected at most the commit index %d", shard, index, commitIndex)
 		}
-		view, err := s.engine.NewView(transfer.GetFirstRequestedKey(request, span), span.End)
+		view, err := s.config.Engine.NewView(transfer.GetFirstRequestedKey(request, span), span.End)
 		return &nodev1.AppliedState{Index: index}, view, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	if err := advancePage(ctx, page, request.Repair.LastKey, commitIndex, func(firstIndex uint64) ([]*raftpb.Entry, error) {
-		return s.log.ReadEntries(shard, firstIndex, commitIndex+1, loadBytes)
+		return s.config.Log.ReadEntries(shard, firstIndex, commitIndex+1, entryBatchSize)
 	}); err != nil {
 		return nil, err
 	}
-	page.State.Term = findTerm(stored, commitIndex)
+	page.State.Term = stored.FindTerm(commitIndex)
 	// Only an unloaded replica has the log of the start.
-	_, err = callWorker(ctx, w, checkSource)
-	return page, err
+	return page, checkSource()
 }
 
 // advancePage applies the committed entries after the page's index, up to lastIndex. readEntries returns at least one.
@@ -82,10 +85,10 @@ func advancePage(ctx context.Context, page *nodev1.RepairPage, position []byte, 
 
 // fetchUnloadedPages returns pages of all members of a source's state, including loaded ones that are behind. Each is at that
 // state's index, or at a later one that the target applies before it serves.
-func (r *repair) fetchUnloadedPages(ctx context.Context, state *nodev1.AppliedState, position []byte) []*nodev1.RepairPage {
-	pages := r.fetchPages(ctx, state.GetMembership().GetMembers(), &nodev1.Repair{LastKey: position, AllowsDamage: true})
+func (a *attempt) fetchUnloadedPages(ctx context.Context, state *nodev1.AppliedState, position []byte) []*nodev1.RepairPage {
+	pages := a.fetchPages(ctx, state.GetMembership().GetMembers(), &nodev1.Repair{LastKey: position, AllowsDamage: true})
 	return slices.DeleteFunc(pages, func(page *nodev1.RepairPage) bool {
-		if !r.canUseUnloadedPage(page.State, state) || !r.advanceToState(ctx, page, position, state) {
+		if !a.canUseUnloadedPage(page.State, state) || !a.advanceToState(ctx, page, position, state) {
 			return true
 		}
 		engine.DropExpiredRecords(page, state)
@@ -93,31 +96,31 @@ func (r *repair) fetchUnloadedPages(ctx context.Context, state *nodev1.AppliedSt
 	})
 }
 
-func (r *repair) canUseUnloadedPage(page, state *nodev1.AppliedState) bool {
+func (a *attempt) canUseUnloadedPage(page, state *nodev1.AppliedState) bool {
 	switch {
 	case consensus.ContradictsHistory(state, page.Index, page.Term):
 		return false
 	case page.Index <= state.Index:
 		return page.Term <= state.Term
 	default:
-		return page.Index <= r.unloadedLog.HardState.Commit && containsEntry(r.unloadedLog, page.Index, page.Term) && containsEntry(r.unloadedLog, state.Index, state.Term)
+		return page.Index <= a.unloadedLog.HardState.Commit && a.unloadedLog.ContainsEntry(page.Index, page.Term) && a.unloadedLog.ContainsEntry(state.Index, state.Term)
 	}
 }
 
 // advanceToState reports whether the page has reached the index of state, with entries from the members' logs.
-func (r *repair) advanceToState(ctx context.Context, page *nodev1.RepairPage, position []byte, state *nodev1.AppliedState) bool {
-	maxReceivedBytes := r.receivedBytes + maxPageLagBytes
-	for _, member := range r.listConnectedSources(state.Membership.Members) {
+func (a *attempt) advanceToState(ctx context.Context, page *nodev1.RepairPage, position []byte, state *nodev1.AppliedState) bool {
+	maxReceivedBytes := a.receivedBytes + maxPageLagBytes
+	for _, member := range a.listConnectedSources(state.Membership.Members) {
 		fetchEntries := func(firstIndex uint64) ([]*raftpb.Entry, error) {
-			if r.receivedBytes > maxReceivedBytes {
+			if a.receivedBytes > maxReceivedBytes {
 				return nil, fmt.Errorf("the page lacks more than %d bytes of entries", maxPageLagBytes)
 			}
-			entries, err := r.store.fetchStoredEntries(ctx, r.shard, member, firstIndex)
+			entries, err := a.service.fetchStoredEntries(ctx, a.shard, member, firstIndex)
 			if len(entries) == 0 {
 				return nil, errors.Join(err, fmt.Errorf("node %d has not sent entry %d", member.NodeId, firstIndex))
 			}
 			for _, entry := range entries {
-				r.receivedBytes += int64(len(entry.Data))
+				a.receivedBytes += int64(len(entry.Data))
 			}
 			return entries, nil
 		}

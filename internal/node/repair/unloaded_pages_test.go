@@ -1,4 +1,4 @@
-package node
+package repair
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 func TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies(t *testing.T) {
 	state := &nodev1.AppliedState{Index: 10, Term: 3, TermStarts: []*nodev1.TermStart{{Index: 8, Term: 3}}}
-	unloaded := &repair{unloadedLog: logstore.ShardLog{TruncatedIndex: 9, TruncatedTerm: 3, LastIndex: 14, HardState: logstore.HardState{Commit: 12}}}
+	unloaded := &attempt{unloadedLog: logstore.ShardLog{TruncatedIndex: 9, TruncatedTerm: 3, LastIndex: 14, HardState: logstore.HardState{Commit: 12}}}
 	for _, test := range []struct {
 		index, term                 uint64
 		suitsRunning, suitsUnloaded bool
@@ -20,7 +20,7 @@ func TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies(t *testing.T) {
 		{9, 2, false, false}, {10, 4, false, false}, {12, 4, false, false}, {13, 3, false, false},
 	} {
 		page := &nodev1.AppliedState{Index: test.index, Term: test.term}
-		require.Equal(t, test.suitsRunning, new(repair).canUseUnloadedPage(page, state), "%+v", test)
+		require.Equal(t, test.suitsRunning, new(attempt).canUseUnloadedPage(page, state), "%+v", test)
 		require.Equal(t, test.suitsUnloaded, unloaded.canUseUnloadedPage(page, state), "%+v", test)
 	}
 }
