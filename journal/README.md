@@ -37,6 +37,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | fleet | [Moving shards by load](shard-swaps.md) | current |
 | formats | [Format 5: all new fields at once, and a canonical checksum](format-5.md) | current |
 | formats | [The cluster's format version](format-version.md) | current |
+| identity | [Several endpoints require the cluster ID](clients-name-their-cluster.md) | current |
 | identity | [One cluster per client](cluster-discovery.md) | current |
 | identity | [Stores that leave a node and return](former-stores.md) | current |
 | identity | [A volume that is mounted while the node runs](late-mounts.md) | current |
@@ -44,6 +45,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | identity | [Old disks and copied directories](old-disks.md) | current |
 | identity | [A node with `log/` or `tables/` on its own volume](subdirectory-volumes.md) | current |
 | identity | [No rebuild erases an unlabeled volume](unlabeled-volumes-are-kept.md) | current |
+| monitoring | [One health model for `status` and the status page](health-model.md) | current |
 | monitoring | [The server's log output](log-output.md) | current |
 | monitoring | [Metrics and the status page](observability.md) | current |
 | overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
@@ -57,6 +59,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Driving the peers](peer-benchmarks.md) | current |
 | performance | [The services workload](services-workload.md) | current |
 | recovery | [Recovery from a lost majority](recover.md) | current |
+| recovery | [`recover` no longer declares a silent node lost](smaller-recover.md) | current |
 | retries | [A retry that outlasts the retention](retry-deadline.md) | current |
 | retries | [Session responses that do not fit in memory](session-records.md) | current |
 | security | [Roles in certificates, checked at the first node](authorization.md) | current |
@@ -75,7 +78,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [A gate that gives the same answer every time](deterministic-gate.md) | current |
 | testing | [Simulation](simulation.md) | current |
 | time | [The age bound of stale reads](stale-read-bound.md) | current |
+| time | [Each node stores cluster time](stored-cluster-time.md) | current |
 | time | [Time under wrong clocks](time.md) | current |
+| time | [Every TTL starts at the latest clock](ttl-starts-at-latest-clock.md) | current |
 
 ## Measurements
 
@@ -98,6 +103,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 
 | Area | Entry | Status |
 |---|---|---|
+| retries | [A repeat that the network holds beyond its retention ends as unknown](repeat-dated-on-arrival.md) | current |
 | testing | [Checking the promises on real processes, and checking the checks](fault-checks.md) | current |
 | testing | [Independent check on separate machines](independent-check.md) | current |
 | testing | [Tests that failed without a defect](intermittent-tests.md) | current |
@@ -125,6 +131,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [The transfer example created and stranded money](transfer-example.md) | current |
 | commands | [The server did not start in common environments](common-environments.md) | current |
 | commands | [Input that was silently misread](misread-input.md) | current |
+| commands | [A URL was taken for a local path](paths-are-local.md) | current |
 | commands | [A repeated flag replaced the first](repeated-flags.md) | current |
 | consensus | [A comparison left a live majority without a leader](comparison-waits.md) | current |
 | consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | open |
@@ -191,7 +198,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | identity | [An old copy of a former store serves](returned-copies.md) | current |
 | identity | [An old cluster adopts the empty node of another](reused-addresses.md) | superseded by [nodes-name-their-cluster](nodes-name-their-cluster.md) |
 | identity | [Stale host names](stale-host-names.md) | current |
-| identity | [One endpoint of another cluster wins during a stall](stray-endpoints.md) | current |
+| identity | [One endpoint of another cluster wins during a stall](stray-endpoints.md) | superseded by [clients-name-their-cluster](clients-name-their-cluster.md) |
 | identity | [One start with another store's `log/` or `tables/` destroyed a store](subdirectory-of-another-store.md) | current |
 | identity | [A rebuild erased a volume that only earlier releases had used](unlabeled-volume-erased.md) | superseded by [unlabeled-volumes-are-kept](unlabeled-volumes-are-kept.md) |
 | identity | [Nodes that restart in turn without their volumes](unmounted-volumes.md) | current |
@@ -212,17 +219,17 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [An overload with gaps in its arrivals was never limited](uneven-overload.md) | current |
 | performance | [`bench` reported wrong answers on a correct, recovered cluster](bench-rejects-delayed-expiry.md) | current |
 | recovery | [`verify` removed a healthy replica after `recover`](checksum-of-replaced-replica.md) | current |
-| recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | current |
-| recovery | [An earlier recovery erased a later one](earlier-recovery-wins.md) | current |
-| recovery | [The controller erased the only copy of acknowledged writes](fenced-writes-erased.md) | current |
-| recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | current |
+| recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [An earlier recovery erased a later one](earlier-recovery-wins.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [The controller erased the only copy of acknowledged writes](fenced-writes-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [`inspect` called an intact store damaged after a crash during `recover`](inspect-compares-replaced-log.md) | current |
-| recovery | [An interrupted recovery lost later writes](interrupted-recover.md) | current |
-| recovery | [The controller erased a named node with the last readable copy of a record](last-intact-replica-erased.md) | current |
-| recovery | [Nodes that a recovery declared lost kept serving](lost-nodes.md) | current |
-| recovery | [One shard without a copy prevented the recovery of all others](lost-shard-blocks-recover.md) | open |
-| recovery | [Intact data was unusable once only fenced stores remained](only-fenced-stores-remain.md) | current |
-| recovery | [Three losses after recoveries on both sides of a partition](overlapping-recoveries.md) | current |
+| recovery | [An interrupted recovery lost later writes](interrupted-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [The controller erased a named node with the last readable copy of a record](last-intact-replica-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [Nodes that a recovery declared lost kept serving](lost-nodes.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [One shard without a copy prevented the recovery of all others](lost-shard-blocks-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [Intact data was unusable once only fenced stores remained](only-fenced-stores-remain.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [Three losses after recoveries on both sides of a partition](overlapping-recoveries.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The plan of many recovered shards exceeded a record](plan-exceeds-record.md) | current |
 | recovery | [A rebuild erased the volumes of a lost store](rebuild-erases-lost-volumes.md) | current |
 | recovery | [Two errors of `recover` left the operator without a next step](recover-advice.md) | current |
@@ -230,13 +237,13 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [A recovery dropped a pending replica count](recover-replica-count.md) | current |
 | recovery | [An expired record returned after a recovery](recover-revives-expired-record.md) | current |
 | recovery | [A recovery discarded newer data that it had](recover-sources.md) | current |
-| recovery | [A repeated recovery guessed which history had writes](recovered-shard-histories.md) | current |
+| recovery | [A repeated recovery guessed which history had writes](recovered-shard-histories.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [`node replace` succeeded for a kept store](replace-kept-store.md) | current |
 | recovery | [A second recovery reused record versions](second-recovery-reuses-versions.md) | current |
-| recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | current |
-| recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | open |
+| recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
-| recovery | [Writes during a repeated recovery leave a shard short of replicas (open)](writes-split-repeated-recover.md) | open |
+| recovery | [Writes during a repeated recovery leave a shard short of replicas (open)](writes-split-repeated-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | retries | [A retry that was late by a step back applied again](call-age.md) | current |
 | retries | [A clock that was a few seconds ahead let a repeat apply again](calls-dated-by-a-later-clock.md) | current |
 | retries | [A node without cluster time dated a call by its wall clock](calls-dated-by-a-wall-clock.md) | current |
@@ -244,7 +251,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A repeat within its retention ended as unknown](decline-dated-by-a-later-clock.md) | current |
 | retries | [A write applied after its repeat was declined](decline-in-grace-period.md) | current |
 | retries | [A held batch without a timeout applied again](held-call-without-timeout.md) | current |
-| retries | [A held call applied again after a step back](held-calls.md) | current |
+| retries | [A held call applied again after a step back](held-calls.md) | superseded by [stored-cluster-time](stored-cluster-time.md) |
 | retries | [The Go client's first batch was not measured](held-first-batch.md) | current |
 | retries | [A repeat got the response for another call's retry deadline](joined-call-deadline.md) | current |
 | retries | [A late request applied again](late-requests.md) | current |
@@ -252,7 +259,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A node's local attempt escaped the limit of half of the retention](local-attempt-before-forwarding.md) | current |
 | retries | [A session write across a renamed certificate](renamed-certificate.md) | current |
 | retries | [A renewal raced with the encoding of an earlier attempt](renewal-races-with-encoding.md) | current |
-| retries | [A repeat shortly before the end of its retention ended as unknown (open)](repeat-near-retention-end.md) | open |
+| retries | [A repeat shortly before the end of its retention ended as unknown (open)](repeat-near-retention-end.md) | superseded by [repeat-dated-on-arrival](repeat-dated-on-arrival.md) |
 | retries | [A repeat with a longer retention applied again](repeat-with-longer-retention.md) | current |
 | retries | [A request that waited across a pause was dated too late](request-dates-after-a-pause.md) | current |
 | retries | [Retention ran down while no caller could repeat](retention-during-outages.md) | current |
@@ -280,7 +287,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
 | storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
-| time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | current |
+| time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | superseded by [ttl-starts-at-latest-clock](ttl-starts-at-latest-clock.md) |
 | time | [TTLs ended early](early-expiry.md) | current |
 | time | [The expiry delay grew with each removed voter](expiry-delay-accumulates.md) | current |
 | time | [The expiry delay of a recovery applied in undocumented cases](expiry-delay-exceeds-documentation.md) | current |

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/fstest"
 
@@ -18,6 +20,14 @@ func TestJournal_HasAValidHeaderInEveryEntry(t *testing.T) {
 	entries, err := readEntries(os.DirFS(repositoryJournal))
 	require.NoError(t, err)
 	require.NotEmpty(t, entries)
+}
+
+func TestJournal_HasACurrentIndex(t *testing.T) {
+	expected, err := buildIndex(os.DirFS(repositoryJournal))
+	require.NoError(t, err)
+	actual, err := os.ReadFile(filepath.Join(repositoryJournal, indexName))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), `%s/%s is outdated: run "go run ./tools/journal"`, directory, indexName)
 }
 
 func TestBuildIndex_ListsDecisionsFirstAndMarksSupersededEntries(t *testing.T) {
