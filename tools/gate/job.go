@@ -30,6 +30,8 @@ type class struct {
 	isRealTime bool
 	// defaultSeconds is the expected duration of a job that the cost table does not have.
 	defaultSeconds float64
+	// printsOutput makes the report print the output also if the job passes.
+	printsOutput bool
 }
 
 var (
@@ -37,10 +39,10 @@ var (
 	toolClass       = class{threadCount: 2, minCores: 1, defaultSeconds: 2}
 	unitClass       = class{threadCount: 4, minCores: 0.5, defaultSeconds: 2, isRealTime: true}
 	simulationClass = class{threadCount: 1, minCores: 1, defaultSeconds: 20}
-	processClass    = class{threadCount: 4, minCores: 1, defaultSeconds: 20, isRealTime: true}
+	processClass    = class{threadCount: 4, minCores: 2, defaultSeconds: 20, isRealTime: true}
 	mutationClass   = class{threadCount: 4, minCores: 1, defaultSeconds: 20, isRealTime: true}
-	// The scripts of test/repro mostly wait.
-	scriptClass = class{threadCount: 4, minCores: 1, defaultSeconds: 240, isRealTime: true}
+	// The scripts of test/repro mostly wait. Their output is one line with the verdict.
+	scriptClass = class{threadCount: 4, minCores: 1, defaultSeconds: 120, isRealTime: true, printsOutput: true}
 	// A client that is short of CPU stalls under the loads of test/limits, and nodes rightly close its connections.
 	limitClass = class{threadCount: 16, minCores: 12, defaultSeconds: 60, isRealTime: true}
 )

@@ -10,7 +10,7 @@ import (
 )
 
 // realTimeHeadroom is the ratio of the cores that a real-time job reserves to those that it uses on average.
-const realTimeHeadroom = 1.25
+const realTimeHeadroom = 1.5
 
 var errPrerequisiteFailed = errors.New("not run, because a prerequisite failed")
 

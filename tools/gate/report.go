@@ -59,6 +59,9 @@ func (r *report) addResult(outcome result) {
 	case outcome.err == nil:
 		r.measuredCosts.recordResult(outcome)
 		_ = os.RemoveAll(outcome.directory) // A leftover mount costs only disk space.
+		if outcome.job.printsOutput {
+			fmt.Fprint(r.writer, outcome.output)
+		}
 		if r.isVerbose {
 			fmt.Fprintf(r.writer, "ok %s (%.1f s, %.1f core-s)\n", outcome.job.getKey(), outcome.seconds, outcome.coreSeconds)
 		}
