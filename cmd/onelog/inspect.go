@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/format"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
@@ -70,18 +70,20 @@ func inspectDirectory(fs disk.FS, directory string) (*inspectReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(names, func(name string) bool { return name == "identity" || name == node.LogName || name == node.TablesName }) {
+	if !slices.ContainsFunc(names, func(name string) bool {
+		return name == "identity" || name == datadir.LogName || name == datadir.TablesName
+	}) {
 		return nil, fmt.Errorf("directory %s holds no store", directory)
 	}
-	lock, err := fs.Lock(fs.PathJoin(directory, node.LockName))
+	lock, err := fs.Lock(fs.PathJoin(directory, datadir.LockName))
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s is locked by a running node, or its LOCK file is not writable: %w", directory, err)
 	}
 	defer lock.Close()
 	report := &inspectReport{Problems: []string{}, Shards: []inspectedShard{}}
 	var logErr, tablesErr error
-	report.Log, logErr = logstore.Inspect(fs, fs.PathJoin(directory, node.LogName))
-	report.Tables, tablesErr = engine.Inspect(fs, fs.PathJoin(directory, node.TablesName))
+	report.Log, logErr = logstore.Inspect(fs, fs.PathJoin(directory, datadir.LogName))
+	report.Tables, tablesErr = engine.Inspect(fs, fs.PathJoin(directory, datadir.TablesName))
 	_, identityErr := disk.ReadFile(fs, fs.PathJoin(directory, "identity"), 1)
 	_, _, topologyErr := disk.ReadVersionedFile(fs, fs.PathJoin(directory, "topology"), format.CurrentVersion)
 	for _, err := range []error{identityErr, topologyErr, logErr, tablesErr} {
@@ -91,7 +93,7 @@ func inspectDirectory(fs disk.FS, directory string) (*inspectReport, error) {
 			return nil, err
 		}
 	}
-	for _, path := range []string{"identity", "topology", fs.PathJoin(node.TablesName, "FORMAT")} {
+	for _, path := range []string{"identity", "topology", fs.PathJoin(datadir.TablesName, "FORMAT")} {
 		if _, _, err := disk.ReadVersionedFile(fs, fs.PathJoin(directory, path+disk.CopySuffix), format.CurrentVersion); errors.Is(err, disk.ErrCorrupt) {
 			report.Problems = append(report.Problems, err.Error())
 		}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 )
@@ -25,7 +25,7 @@ func (i *injector) flipBits(ctx context.Context, fault Fault) error {
 		if err := i.cluster.Kill(nodeID); err != nil {
 			return err
 		}
-		directory := filepath.Join(i.getDataDirectory(nodeID), node.TablesName)
+		directory := filepath.Join(i.getDataDirectory(nodeID), datadir.TablesName)
 		if err := errors.Join(flipBitInTable(directory, shardCount, flippedPaths), i.rejoinNodes(ctx, Fault{NodeIDs: []uint32{nodeID}})); err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
@@ -99,7 +99,7 @@ func TestInit_RefusesInvalidNodesAndChangesNothing(t *testing.T) {
 func TestInit_WritesABoundedNumberOfTables(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1000})
-	tables, err := filepath.Glob(filepath.Join(c.GetDataDirectory(1), node.TablesName, "*.sst"))
+	tables, err := filepath.Glob(filepath.Join(c.GetDataDirectory(1), datadir.TablesName, "*.sst"))
 	require.NoError(t, err)
 	require.NotEmpty(t, tables)
 	require.LessOrEqual(t, len(tables), 256)

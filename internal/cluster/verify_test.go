@@ -13,7 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
@@ -34,7 +34,7 @@ type verifyReport struct {
 // makeDivergent gives one node a record with valid checksums that no log has.
 func makeDivergent(t *testing.T, c *clustertest.Cluster, nodeID uint32) {
 	require.NoError(t, c.Terminate(nodeID))
-	tables, err := engine.Open(engine.Options{FS: disk.NewOS(), Directory: filepath.Join(c.GetDataDirectory(nodeID), node.TablesName), Logger: slog.New(slog.DiscardHandler)})
+	tables, err := engine.Open(engine.Options{FS: disk.NewOS(), Directory: filepath.Join(c.GetDataDirectory(nodeID), datadir.TablesName), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	span, table := keyspace.GetSpan(divergentShard, shardCount), memtable.New()
 	state, err := tables.LoadState(span)

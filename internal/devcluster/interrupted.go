@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
@@ -32,7 +32,7 @@ func discardInterruptedStart(dataDirectory string) error {
 	}
 	// The locks fail while the first start is still running.
 	for _, directory := range directories {
-		lock, err := disk.NewOS().Lock(filepath.Join(directory, node.LockName))
+		lock, err := disk.NewOS().Lock(filepath.Join(directory, datadir.LockName))
 		if err == nil {
 			defer lock.Close()
 		} else if !errors.Is(err, os.ErrNotExist) {

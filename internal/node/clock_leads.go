@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/transport"
 )
@@ -21,7 +22,7 @@ const clockLeadsInterval = 500 * time.Millisecond
 // early would look like a run of an earlier release, which invalidates the leads.
 // It creates the file even without leads, so that a disk that fills later can store them.
 func (s *store) renewClockLeads(bootNumber uint64) (err error) {
-	s.storedClockLeads, err = disk.ReadInPlace(s.config.FS, s.node.directory.joinPath(clockLeadsName))
+	s.storedClockLeads, err = disk.ReadInPlace(s.config.FS, s.node.directory.JoinPath(datadir.ClockLeadsName))
 	switch {
 	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, syscall.EIO):
 		s.logger.Warn("cannot read the leads of the peers' clocks", "error", err)
@@ -38,7 +39,7 @@ func (s *store) renewClockLeads(bootNumber uint64) (err error) {
 }
 
 func (s *store) storeClockLeads(leads []byte) error {
-	if err := disk.WriteInPlace(s.config.FS, s.node.directory.joinPath(clockLeadsName), leads); err != nil {
+	if err := disk.WriteInPlace(s.config.FS, s.node.directory.JoinPath(datadir.ClockLeadsName), leads); err != nil {
 		return fmt.Errorf("store the leads of the peers' clocks: %w", err)
 	}
 	s.storedClockLeads = leads

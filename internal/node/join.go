@@ -95,10 +95,10 @@ func (v *service) Join(ctx context.Context, request *nodev1.JoinRequest) (*nodev
 		if hasJoined, err := n.checkJoin(current, request); err != nil || hasJoined {
 			return err
 		}
-		if err := n.directory.checkSubdirectoriesAreEmpty(); err != nil {
+		if err := n.directory.CheckSubdirectoriesAreEmpty(); err != nil {
 			return fmt.Errorf("%w: restart the node, because a volume may have been mounted after its start: %s", consensus.ErrRefused, err.Error())
 		}
-		if prepared, err := n.directory.loadPreparedJoin(); err != nil {
+		if prepared, err := n.directory.LoadPreparedJoin(); err != nil {
 			return err
 		} else if prepared != nil && getJoinIdentity(prepared).EqualVT(identity) {
 			// Only the first topology names the voters that the other nodes wait for.
@@ -144,11 +144,11 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
 			// The node passes the fence on to other lost stores.
 			n.topology.Store(topology)
-			return n.directory.writeTopology(topology)
+			return n.directory.WriteTopology(topology)
 		}
 		return nil
 	}
-	if err := n.directory.writeTopology(topology); err != nil {
+	if err := n.directory.WriteTopology(topology); err != nil {
 		return err
 	}
 	n.topology.Store(topology)
@@ -178,18 +178,11 @@ func (v *service) EraseStore(ctx context.Context, request *nodev1.EraseStoreRequ
 			return fmt.Errorf("%w: a recovery has fenced the store, so only an operator may erase it", consensus.ErrRefused)
 		}
 		storeIDs := append([]uint64{request.StoreId}, request.NodeStoreIds...)
-		if err := n.directory.checkErasure(storeIDs); err != nil {
+		if err := n.directory.CheckErasure(storeIDs); err != nil {
 			return fmt.Errorf("%w: %s", consensus.ErrRefused, err.Error())
 		}
 		n.config.Logger.Info("erasing the damaged store")
-		err := n.directory.writeDiscardMarker(storeIDs...)
-		if err != nil {
-			// The store does not run again, and without its log the marker gets room on a full disk.
-			if err = n.directory.clearSubdirectory(LogName); err == nil {
-				err = n.directory.writeDiscardMarker(storeIDs...)
-			}
-		}
-		if err != nil {
+		if err := n.directory.BeginErasure(storeIDs); err != nil {
 			return err
 		}
 		n.requestReload(&nodev1.Identity{})

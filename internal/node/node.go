@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -41,7 +42,7 @@ type phase struct {
 // Node is one member of a cluster.
 type Node struct {
 	config    Config
-	directory directory
+	directory datadir.Directory
 	lock      io.Closer
 	metrics   *metrics
 	// checkedCallers maps a registered client address to the ID of the process that last answered there.
@@ -74,24 +75,19 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, directory: directory{config.FS, config.DataDirectory}, adoptionID: rand.Uint64(),
+		config: config, adoptionID: rand.Uint64(),
 		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), saturationEvents: make(chan struct{}, 1), drainConnections: func() {},
 	}
 	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
 	n.location.Store(new(string))
 	// A node that advertises no address serves only its own process.
 	n.isAddressConfirmed.Store(config.ClientAddress == "")
-	if err := disk.MakeDirectory(config.FS, config.DataDirectory); err != nil {
-		return nil, fmt.Errorf("create data directory: %w", err)
-	}
 	var err error
-	if n.lock, err = config.FS.Lock(n.directory.joinPath(LockName)); err != nil {
-		return nil, fmt.Errorf("data directory %s is locked by another process: %w", config.DataDirectory, err)
+	n.directory, n.lock, err = datadir.Open(config.FS, config.DataDirectory, config.Logger)
+	if err != nil {
+		return nil, err
 	}
-	if err := n.directory.restoreFiles(config.Logger); err != nil {
-		return nil, errors.Join(err, n.lock.Close())
-	}
-	identity, err := n.directory.loadIdentity()
+	identity, err := n.directory.LoadIdentity()
 	if errors.Is(err, disk.ErrCorrupt) {
 		err = nil // Run reports it.
 	} else if identity != nil && identity.ClusterName != config.ClusterName {
@@ -131,7 +127,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 	if n.config.GetLocation != nil {
 		n.location.Store(new(n.config.GetLocation()))
 	}
-	identity, err := n.directory.loadIdentity()
+	identity, err := n.directory.LoadIdentity()
 	if identity == nil {
 		n.topology.Store(nil)
 		identity = &nodev1.Identity{StoreId: rand.Uint64() | 1}
@@ -141,17 +137,15 @@ func (n *Node) runDirectory(ctx context.Context) error {
 	switch {
 	case errors.Is(err, disk.ErrCorrupt):
 		n.config.Logger.Error("the store is damaged, and will be rebuilt from its peers", "error", err)
-		if !errors.Is(err, errEmptySubdirectory) && n.directory.checkDamage() == nil {
-			if markError := n.directory.writeFile(damagedName, []byte(err.Error())); markError != nil {
-				n.config.Logger.Error("cannot record the damage", "error", markError)
-			}
+		if markError := n.directory.RecordDamage(err); markError != nil {
+			n.config.Logger.Error("cannot record the damage", "error", markError)
 		}
-		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: n.directory.describeDamage(err)})
+		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: n.directory.DescribeDamage(err)})
 	case err != nil || ctx.Err() != nil:
 		return err
 	default:
 		n.config.Logger.Info("the data directory is empty; waiting to be added to a cluster", "location", *n.location.Load())
-		empty, err := n.directory.createEmptyPhase()
+		empty, err := n.createEmptyPhase()
 		if err != nil {
 			return err
 		}
@@ -171,15 +165,15 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	if configuredID := n.config.ClusterID; configuredID != 0 && configuredID != identity.ClusterId {
 		n.config.Logger.Warn("the store belongs to another cluster than cluster-id names", "store_cluster_id", identity.ClusterId, "cluster_id", configuredID)
 	}
-	if err := n.directory.discardPreparedJoin(); err != nil {
+	if err := n.directory.DiscardPreparedJoin(); err != nil {
 		return err
 	}
-	topology, needsMark, err := n.directory.loadTopology()
+	topology, needsMark, err := n.directory.LoadTopology()
 	if err != nil {
 		return err
 	}
 	n.topology.Store(topology)
-	if err := n.directory.checkDamage(); err != nil {
+	if err := n.directory.CheckDamage(); err != nil {
 		return err
 	}
 	if topology.FencesStore(identity.NodeId, identity.StoreId) {
@@ -193,14 +187,14 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	}
 	// After each refusal above, the release that has written the directory can still open it.
 	if needsMark {
-		if err := n.directory.writeTopology(topology); err != nil {
+		if err := n.directory.WriteTopology(topology); err != nil {
 			return err
 		}
 	}
-	if err := n.directory.checkSubdirectories(identity); err != nil {
+	if err := n.directory.CheckSubdirectories(identity); err != nil {
 		return err
 	}
-	if err := n.directory.updateCopies(); err != nil {
+	if err := n.directory.UpdateCopies(); err != nil {
 		return err
 	}
 	s, err := openStore(n, identity)
@@ -218,7 +212,7 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	}
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
 	err = s.close()
-	if labelError := n.directory.restoreLabels(identity.StoreId); labelError != nil {
+	if labelError := n.directory.RestoreLabels(identity.StoreId); labelError != nil {
 		n.config.Logger.Warn("cannot restore the labels of the store", "error", labelError)
 	}
 	return err

@@ -124,10 +124,7 @@ func (w *worker) resetLog(shard uint32, applied *nodev1.AppliedState, state logs
 
 // createStore writes a new store. After an error the directory holds the discard marker.
 func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, request *nodev1.JoinRequest) error {
-	if err := n.directory.writeDiscardMarker(identity.StoreId); err != nil {
-		return err
-	}
-	if err := n.directory.labelNewStore(identity.StoreId); err != nil {
+	if err := n.directory.BeginCreation(identity.StoreId); err != nil {
 		return err
 	}
 	logOptions := n.config.buildLogOptions(n.directory)
@@ -157,13 +154,7 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	if err := errors.Join(err, tables.Close()); err != nil {
 		return err
 	}
-	if err := n.directory.writeTopology(request.Topology); err != nil {
-		return err
-	}
-	if err := n.directory.writeMessage(identityName, identity); err != nil {
-		return err
-	}
-	return n.directory.removeFiles(discardName)
+	return n.directory.FinishCreation(identity, request.Topology)
 }
 
 // buildInitialStates returns the empty replicas that a new cluster places on a node.

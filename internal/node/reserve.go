@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -135,7 +136,7 @@ func (s *store) monitorSpace() {
 
 // measureSpace also tells the log and the engine to free space, well before the node is low on it.
 func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
-	usage, err := s.config.FS.GetDiskUsage(s.node.directory.joinPath(TablesName))
+	usage, err := s.config.FS.GetDiskUsage(s.node.directory.JoinPath(datadir.TablesName))
 	if err != nil {
 		return nil, err
 	}

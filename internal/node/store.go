@@ -12,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/node/repair"
 	"github.com/dorellpay/onelog/internal/node/transfer"
@@ -74,21 +75,21 @@ type store struct {
 	// hasServed is set once any replica has caught up.
 	hasServed  atomic.Bool
 	congestion disk.Congestion
-	// storedClockLeads is the payload of clockLeadsName. After the start, only the job of keepClockLeads uses it.
+	// storedClockLeads is the payload of datadir.ClockLeadsName. After the start, only the job of keepClockLeads uses it.
 	storedClockLeads []byte
 }
 
-func (c *Config) buildLogOptions(d directory) logstore.Options {
+func (c *Config) buildLogOptions(d datadir.Directory) logstore.Options {
 	return logstore.Options{
-		FS: c.FS, Directory: d.joinPath(LogName), Logger: c.Logger,
+		FS: c.FS, Directory: d.JoinPath(datadir.LogName), Logger: c.Logger,
 		SegmentSize: c.LogSegmentSize, ReplayBudget: c.LogReplayBudget, RetentionBudget: c.LogRetentionBudget,
 		OnDurable: func() {}, OnFailure: func(error) {},
 	}
 }
 
-func (c *Config) buildEngineOptions(d directory) engine.Options {
+func (c *Config) buildEngineOptions(d datadir.Directory) engine.Options {
 	return engine.Options{
-		FS: c.FS, Directory: d.joinPath(TablesName), Logger: c.Logger, CacheSize: c.GetCacheSize(), MaxOpenTableCount: c.MaxOpenTableCount,
+		FS: c.FS, Directory: d.JoinPath(datadir.TablesName), Logger: c.Logger, CacheSize: c.GetCacheSize(), MaxOpenTableCount: c.MaxOpenTableCount,
 		MemtableBudget: c.MemtableBudget, Tuning: c.EngineTuning,
 		OnCorruption: func(error) {}, OnFailure: func(error) {},
 	}

@@ -10,13 +10,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 // storedTimeInterval separates two saves of cluster time while it does not step. Each overwrites two blocks.
 const storedTimeInterval = 5 * time.Second
 
-// storedTimePayload is the content of storedTimeName, in little-endian order.
+// storedTimePayload is the content of datadir.StoredTimeName, in little-endian order.
 type storedTimePayload struct {
 	// StoreID exposes the file of a previous store, which an erasure by an earlier release leaves behind.
 	StoreID    uint64
@@ -26,7 +27,7 @@ type storedTimePayload struct {
 
 // loadStoredTime returns nil if the store has none. The time continues from the transport's creation.
 func (s *store) loadStoredTime() (*clock.StoredTime, error) {
-	encoded, err := disk.ReadInPlace(s.config.FS, s.node.directory.joinPath(storedTimeName))
+	encoded, err := disk.ReadInPlace(s.config.FS, s.node.directory.JoinPath(datadir.StoredTimeName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -34,7 +35,7 @@ func (s *store) loadStoredTime() (*clock.StoredTime, error) {
 	}
 	var payload storedTimePayload
 	if _, err := binary.Decode(encoded, binary.LittleEndian, &payload); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", storedTimeName, err)
+		return nil, fmt.Errorf("decode %s: %w", datadir.StoredTimeName, err)
 	}
 	if payload.StoreID != s.identity.StoreId {
 		return nil, nil
@@ -49,7 +50,7 @@ func (s *store) saveStoredTime(stored clock.StoredTime) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteInPlace(s.config.FS, s.node.directory.joinPath(storedTimeName), encoded)
+	return disk.WriteInPlace(s.config.FS, s.node.directory.JoinPath(datadir.StoredTimeName), encoded)
 }
 
 // keepStoredTime loads the stored time, and saves it periodically and after each step. It must precede the

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 )
 
@@ -32,4 +33,16 @@ func (s *store) waitForCurrentReplicas() bool {
 
 func (w *worker) hasOnlyCurrentReplicas() (bool, error) {
 	return len(w.unloaded) == 0 && !slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return !hosted.evidence.isMarked }), nil
+}
+
+// labelWhenCurrent labels a store that has no label yet. After a full disk, the next start tries again.
+func (s *store) labelWhenCurrent() {
+	d := s.node.directory
+	isLabeled, err := d.HasStoreLabel(s.identity.StoreId)
+	if err == nil && !isLabeled && s.waitForCurrentReplicas() {
+		err = d.AddStoreLabels(s.identity.StoreId)
+	}
+	if err := disk.IgnoreFullDisk(err); err != nil {
+		s.fail(err)
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/dorellpay/onelog/internal/daemon"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/settings"
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -76,10 +77,10 @@ configuration file (data-dir: VALUE). Flags override the environment, which over
 				return err
 			}
 			options.configureRuntime()
-			if err := node.RestrictDirectory(options.config.Node.DataDirectory); err != nil {
+			if err := datadir.RestrictDirectory(options.config.Node.DataDirectory); err != nil {
 				options.config.Node.Logger.Warn("cannot restrict the data directory to its owner", "error", err)
 			}
-			fs := disk.NewPinnedFS(options.config.Node.DataDirectory, node.LogName, node.TablesName)
+			fs := disk.NewPinnedFS(options.config.Node.DataDirectory, datadir.LogName, datadir.TablesName)
 			options.config.Node.FS, options.config.Node.GetLocation = fs, fs.GetLocation
 			if err := prepare(&options.config); err != nil {
 				return err

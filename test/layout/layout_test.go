@@ -21,6 +21,8 @@ var layers = [][]string{
 	{"kv", "snapshot", "transport"},
 	{"consensus"},
 	{"shard"},
+	{"node/datadir", "node/health", "node/transfer"},
+	{"node/repair"},
 	{"node"},
 	{"cluster"},
 	{"backup"},

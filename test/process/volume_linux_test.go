@@ -12,7 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
@@ -30,7 +30,7 @@ func runOnVolumes(t *testing.T, test func(c *testCluster)) {
 	if output, err := exec.CommandContext(t.Context(), "unshare", "--mount", "true").CombinedOutput(); err != nil {
 		t.Skipf("cannot create a mount namespace: %v: %s", err, output)
 	}
-	for name, subdirectory := range map[string]string{"data": "", node.LogName: node.LogName, node.TablesName: node.TablesName} {
+	for name, subdirectory := range map[string]string{"data": "", datadir.LogName: datadir.LogName, datadir.TablesName: datadir.TablesName} {
 		t.Run(name, func(t *testing.T) {
 			script := filepath.Join(t.TempDir(), "onelog")
 			require.NoError(t, os.WriteFile(script, fmt.Appendf(nil, mountScript, devtest.BuildBinary(t), subdirectory), 0o700))

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -15,7 +15,7 @@ import (
 
 func TestAcceptReplacement_SucceedsOnlyOnceTheNodeHasANewStore(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
-		machine, logPath := s.nodes[0], dataDirectory+"/"+node.LogName
+		machine, logPath := s.nodes[0], dataDirectory+"/"+datadir.LogName
 		storeID := machine.requireStatus().Node.StoreId
 		s.monitor.allowDamage(machine)
 		machine.crashProcess(simdisk.ProcessCrash)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -115,7 +115,7 @@ func TestRebuild_OfADamagedStoreNeedsNoClusterID(t *testing.T) {
 		s.clusterID.Store(0)
 		s.monitor.allowDamage(machine)
 		machine.crashProcess(simdisk.ProcessCrash)
-		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.LogName))
+		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+datadir.LogName))
 		machine.startProcess()
 		machine.waitUntilRebuilt(storeID)
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -108,7 +108,7 @@ func TestRecover_ErasesNoStoreThatItFoundDamaged(t *testing.T) {
 // The volumes of a lost store return in the data directory of the store that has replaced it.
 func TestRebuild_KeepsTheSubdirectoriesOfALostStore(t *testing.T) {
 	runRecoveryWithoutLastWrite(t, func(s *simulation, lost []*simNode, _ []byte) {
-		machine, subdirectories := lost[0], []string{"/" + node.LogName, "/" + node.TablesName}
+		machine, subdirectories := lost[0], []string{"/" + datadir.LogName, "/" + datadir.TablesName}
 		storeID := machine.requireStatus().Node.StoreId
 		s.monitor.allowDamage(machine)
 		machine.crashProcess(simdisk.ProcessCrash)

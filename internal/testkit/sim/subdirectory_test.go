@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -16,7 +16,7 @@ import (
 
 // A majority of a shard starts while the volume of one subdirectory is not mounted.
 func TestStore_ServesAgainAfterAStartWithoutASubdirectory(t *testing.T) {
-	for _, name := range []string{node.LogName, node.TablesName} {
+	for _, name := range []string{datadir.LogName, datadir.TablesName} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 				key, storeIDs := s.getKey(testedShard, "key"), s.listStoreIDs()
@@ -43,7 +43,7 @@ func TestStore_ServesAgainAfterAStartWithoutASubdirectory(t *testing.T) {
 
 // Each node is rebuilt on a new volume for one subdirectory. All then start once with the previous volumes.
 func TestStore_ServesAgainAfterAStartWithTheSubdirectoryOfAnotherStore(t *testing.T) {
-	for _, name := range []string{node.LogName, node.TablesName} {
+	for _, name := range []string{datadir.LogName, datadir.TablesName} {
 		t.Run(name, func(t *testing.T) {
 			options := newOptions()
 			options.nodeCount, options.replicaCount = 3, 3
@@ -79,7 +79,7 @@ func TestStore_ServesAgainAfterAStartWithTheSubdirectoryOfAnotherStore(t *testin
 }
 
 func isInTables(path string) bool {
-	return strings.HasPrefix(path, dataDirectory+"/"+node.TablesName+"/")
+	return strings.HasPrefix(path, dataDirectory+"/"+datadir.TablesName+"/")
 }
 
 // removeRootFiles deletes the files in a stopped node's data directory whose names start with prefix.
@@ -88,7 +88,7 @@ func (n *simNode) removeRootFiles(prefix string) {
 	names, err := fs.List(dataDirectory)
 	require.NoError(n.simulation.t, err)
 	for _, name := range names {
-		if strings.HasPrefix(name, prefix) && name != node.LogName && name != node.TablesName {
+		if strings.HasPrefix(name, prefix) && name != datadir.LogName && name != datadir.TablesName {
 			require.NoError(n.simulation.t, fs.RemoveAll(dataDirectory+"/"+name))
 		}
 	}
@@ -98,7 +98,7 @@ func TestRebuild_KeepsTheSubdirectoryOfAnotherCluster(t *testing.T) {
 	for _, name := range []string{"own_identity", "no_identity", "discard_marker", "mount_before_join"} {
 		t.Run(name, func(t *testing.T) {
 			runIdleCluster(t, newOptions(), func(s *simulation) {
-				machine, path := s.nodes[0], dataDirectory+"/"+node.TablesName
+				machine, path := s.nodes[0], dataDirectory+"/"+datadir.TablesName
 				storeID := machine.requireStatus().Node.StoreId
 				s.monitor.allowDamage(machine)
 				machine.crashProcess(simdisk.ProcessCrash)
@@ -133,7 +133,7 @@ func TestRebuild_KeepsTheSubdirectoryOfAnotherCluster(t *testing.T) {
 
 				machine.crashProcess(simdisk.ProcessCrash)
 				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(path))
-				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.LogName))
+				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+datadir.LogName))
 				machine.startProcess()
 				machine.waitUntilRebuilt(storeID)
 			})
@@ -163,14 +163,14 @@ func TestRebuild_ErasesTheSubdirectoriesOfTheNodesOwnStores(t *testing.T) {
 		firstStoreID := machine.requireStatus().Node.StoreId
 		s.monitor.allowDamage(machine)
 		machine.crashProcess(simdisk.ProcessCrash)
-		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.LogName))
+		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+datadir.LogName))
 		machine.startProcess()
 		machine.waitUntilRebuilt(firstStoreID)
 
 		secondStoreID := machine.requireStatus().Node.StoreId
 		s.monitor.allowDamage(machine)
 		machine.crashProcess(simdisk.ProcessCrash)
-		formerLabel := fmt.Sprintf("%s/%s/store-%016x", dataDirectory, node.LogName, firstStoreID)
+		formerLabel := fmt.Sprintf("%s/%s/store-%016x", dataDirectory, datadir.LogName, firstStoreID)
 		require.NoError(s.t, disk.ReplaceFile(machine.getDisk().Mount(), formerLabel, nil))
 		machine.startProcess()
 		machine.waitUntilRebuilt(secondStoreID)

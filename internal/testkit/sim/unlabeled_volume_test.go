@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -30,7 +30,7 @@ func (n *simNode) removeLabels(directory string) {
 
 // The volume of the node's previous store, without its label, stands for that of another cluster.
 func TestRebuild_KeepsAVolumeOfAnEarlierRelease(t *testing.T) {
-	for _, name := range []string{node.LogName, node.TablesName} {
+	for _, name := range []string{datadir.LogName, datadir.TablesName} {
 		t.Run(name, func(t *testing.T) {
 			runIdleCluster(t, newOptions(), func(s *simulation) {
 				machine, volumePath := s.nodes[0], dataDirectory+"/"+name
@@ -76,7 +76,7 @@ func TestRebuild_KeepsAnUnlabeledVolumeWithoutALabeledDirectory(t *testing.T) {
 				machine.crashProcess(simdisk.ProcessCrash)
 				machine.removeLabels(dataDirectory)
 				fs := machine.getDisk().Mount()
-				require.NoError(s.t, fs.RemoveAll(dataDirectory+"/"+node.LogName))
+				require.NoError(s.t, fs.RemoveAll(dataDirectory+"/"+datadir.LogName))
 				switch name {
 				case "no_identity":
 					machine.removeRootFiles("")
@@ -90,7 +90,7 @@ func TestRebuild_KeepsAnUnlabeledVolumeWithoutALabeledDirectory(t *testing.T) {
 				require.Contains(s.t, machine.requireStatus().Problem, "belongs to a store without a label")
 
 				machine.crashProcess(simdisk.ProcessCrash)
-				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.TablesName))
+				require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+datadir.TablesName))
 				machine.startProcess()
 				machine.waitUntilRebuilt(storeID)
 			})
@@ -152,7 +152,7 @@ func TestRebuild_ContinuesAfterACrashAtEachStep(t *testing.T) {
 
 // The first start after an upgrade finds no room for one label, so the next must accept that volume.
 func TestStore_OpensAVolumeThatHadNoRoomForItsLabel(t *testing.T) {
-	for _, name := range []string{node.LogName, node.TablesName} {
+	for _, name := range []string{datadir.LogName, datadir.TablesName} {
 		t.Run(name, func(t *testing.T) {
 			runIdleCluster(t, newOptions(), func(s *simulation) {
 				machine := s.nodes[0]
@@ -183,9 +183,9 @@ func TestRebuild_ErasesAVolumeThatLostItsLabelWhileTheStoreRan(t *testing.T) {
 		machine := s.nodes[0]
 		storeID, fs := machine.requireStatus().Node.StoreId, machine.getDisk().Mount()
 		s.monitor.allowDamage(machine)
-		require.NoError(s.t, fs.Remove(fmt.Sprintf("%s/%s/store-%016x", dataDirectory, node.LogName, storeID)))
+		require.NoError(s.t, fs.Remove(fmt.Sprintf("%s/%s/store-%016x", dataDirectory, datadir.LogName, storeID)))
 		machine.stopProcess()
-		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+node.TablesName))
+		require.NoError(s.t, machine.getDisk().Mount().RemoveAll(dataDirectory+"/"+datadir.TablesName))
 		machine.startProcess()
 		machine.waitUntilRebuilt(storeID)
 	})

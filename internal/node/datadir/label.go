@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -13,17 +13,6 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-// The log and the tables may be volumes, and one may be mounted on the wrong node. So each has a label: an empty
-// file with the store ID in its name. The data directory gets the same label once both are durable.
-//
-// Invariants:
-//   - A log or tables are erased only if their label names a store that the discard marker lists.
-//   - A new store is labeled before its first file, and an erasure removes the label last. So no crash leaves
-//     a log or tables of this release without a label.
-//   - An unlabeled store is labeled only once every replica is confirmed current. Until then a volume may be
-//     another store's, which the label would make erasable.
-//   - If the data directory has the label, a start opens no volume without it.
 
 const (
 	storeLabelPrefix = "store-"
@@ -40,8 +29,13 @@ func formatStoreLabel(storeID uint64) string {
 	return fmt.Sprintf("%s%016x", storeLabelPrefix, storeID)
 }
 
+// HasStoreLabel reports whether the directory itself has the label of storeID.
+func (d Directory) HasStoreLabel(storeID uint64) (bool, error) {
+	return d.hasFile(formatStoreLabel(storeID))
+}
+
 // checkStoreLabels returns errEmptySubdirectory if a subdirectory has the label of a store outside storeIDs.
-func (d directory) checkStoreLabels(storeIDs ...uint64) error {
+func (d Directory) checkStoreLabels(storeIDs ...uint64) error {
 	isOtherLabel := func(name string) bool {
 		return isStoreLabel(name) && !slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return name == formatStoreLabel(storeID) })
 	}
@@ -57,19 +51,19 @@ func (d directory) checkStoreLabels(storeIDs ...uint64) error {
 	return nil
 }
 
-func (d directory) newOtherStoreError(subdirectory, owner string) error {
+func (d Directory) newOtherStoreError(subdirectory, owner string) error {
 	return fmt.Errorf("%s belongs to %s; restart the node with its own volume, or empty this one if no cluster needs it: %w",
-		d.joinPath(subdirectory), owner, errEmptySubdirectory)
+		d.JoinPath(subdirectory), owner, errEmptySubdirectory)
 }
 
 // isUnlabeled reports whether a subdirectory has a log or tables, but no label.
-func (d directory) isUnlabeled(subdirectory string) (bool, error) {
+func (d Directory) isUnlabeled(subdirectory string) (bool, error) {
 	names, err := d.listSubdirectory(subdirectory)
 	return (logstore.HasLog(names) || engine.HasDatabase(names)) && !slices.ContainsFunc(names, isStoreLabel), err
 }
 
 // requireLabels returns errEmptySubdirectory if a subdirectory has a log or tables without a label.
-func (d directory) requireLabels() error {
+func (d Directory) requireLabels() error {
 	for _, subdirectory := range []string{LogName, TablesName} {
 		if isUnlabeled, err := d.isUnlabeled(subdirectory); err != nil {
 			return err
@@ -81,15 +75,15 @@ func (d directory) requireLabels() error {
 }
 
 // checkUnlabeledVolumes applies requireLabels if the data directory has the label of storeID.
-func (d directory) checkUnlabeledVolumes(storeID uint64) error {
-	if isLabeled, err := d.hasFile(formatStoreLabel(storeID)); err != nil || !isLabeled {
+func (d Directory) checkUnlabeledVolumes(storeID uint64) error {
+	if isLabeled, err := d.HasStoreLabel(storeID); err != nil || !isLabeled {
 		return err
 	}
 	return d.requireLabels()
 }
 
-// checkSubdirectories precedes any change of a store, so that half of one stays intact.
-func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
+// CheckSubdirectories precedes any change of a store, so that half of one stays intact.
+func (d Directory) CheckSubdirectories(identity *nodev1.Identity) error {
 	if err := d.checkStoreLabels(identity.StoreId); err != nil {
 		return err
 	}
@@ -100,58 +94,47 @@ func (d directory) checkSubdirectories(identity *nodev1.Identity) error {
 		if names, err := d.listSubdirectory(subdirectory); err != nil {
 			return err
 		} else if len(slices.DeleteFunc(names, isStoreLabel)) == 0 {
-			return fmt.Errorf("%s: %w", d.joinPath(subdirectory), errEmptySubdirectory)
+			return fmt.Errorf("%s: %w", d.JoinPath(subdirectory), errEmptySubdirectory)
 		}
 	}
 	return nil
 }
 
-// checkErasure returns errEmptySubdirectory unless every log and all tables have a label of storeIDs.
-func (d directory) checkErasure(storeIDs []uint64) error {
+// CheckErasure returns errEmptySubdirectory unless every log and all tables have a label of storeIDs.
+func (d Directory) CheckErasure(storeIDs []uint64) error {
 	if err := d.checkStoreLabels(storeIDs...); err != nil {
 		return err
 	}
 	return d.requireLabels()
 }
 
-// describeDamage extends the cause of the damage by an unlabeled volume, which blocks the rebuild.
-func (d directory) describeDamage(cause error) string {
+// DescribeDamage extends the cause of the damage by an unlabeled volume, which blocks the rebuild.
+func (d Directory) DescribeDamage(cause error) string {
 	if err := d.requireLabels(); err != nil && err.Error() != cause.Error() {
 		return cause.Error() + "; " + err.Error()
 	}
 	return cause.Error()
 }
 
-func (d directory) removeStoreLabels(subdirectory string) error {
+func (d Directory) removeStoreLabels(subdirectory string) error {
 	names, err := d.listSubdirectory(subdirectory)
 	labels := slices.DeleteFunc(names, func(name string) bool { return !isStoreLabel(name) })
 	if err != nil || len(labels) == 0 {
 		return err
 	}
-	return directory{d.fs, d.joinPath(subdirectory)}.removeFiles(labels...)
+	return Directory{d.fs, d.JoinPath(subdirectory)}.removeFiles(labels...)
 }
 
 // labelNewStore precedes the creation of the log and the tables.
-func (d directory) labelNewStore(storeID uint64) error {
-	if err := errors.Join(disk.MakeDirectory(d.fs, d.joinPath(LogName)), disk.MakeDirectory(d.fs, d.joinPath(TablesName))); err != nil {
+func (d Directory) labelNewStore(storeID uint64) error {
+	if err := errors.Join(disk.MakeDirectory(d.fs, d.JoinPath(LogName)), disk.MakeDirectory(d.fs, d.JoinPath(TablesName))); err != nil {
 		return err
 	}
-	return d.addStoreLabels(storeID)
+	return d.AddStoreLabels(storeID)
 }
 
-// labelWhenCurrent labels a store that has no label yet. After a full disk, the next start tries again.
-func (s *store) labelWhenCurrent() {
-	d := s.node.directory
-	isLabeled, err := d.hasFile(formatStoreLabel(s.identity.StoreId))
-	if err == nil && !isLabeled && s.waitForCurrentReplicas() {
-		err = d.addStoreLabels(s.identity.StoreId)
-	}
-	if err := disk.IgnoreFullDisk(err); err != nil {
-		s.fail(err)
-	}
-}
-
-func (d directory) addStoreLabels(storeID uint64) error {
+// AddStoreLabels labels the log, the tables and then the directory. The caller must know that both belong to storeID.
+func (d Directory) AddStoreLabels(storeID uint64) error {
 	label := formatStoreLabel(storeID)
 	if err := errors.Join(d.addLabel(LogName, label), d.addLabel(TablesName, label)); err != nil {
 		return err
@@ -160,21 +143,21 @@ func (d directory) addStoreLabels(storeID uint64) error {
 }
 
 // addLabel also syncs an existing label, whose creator may have crashed before that.
-func (d directory) addLabel(subdirectory, label string) error {
+func (d Directory) addLabel(subdirectory, label string) error {
 	name := d.fs.PathJoin(subdirectory, label)
 	found, err := d.hasFile(name)
 	if err == nil && !found {
-		err = createEmptyFile(d.fs, d.joinPath(name))
+		err = createEmptyFile(d.fs, d.JoinPath(name))
 	}
 	if err != nil {
 		return err
 	}
-	return disk.SyncDirectory(d.fs, d.joinPath(subdirectory))
+	return disk.SyncDirectory(d.fs, d.JoinPath(subdirectory))
 }
 
-// restoreLabels follows the closing of a store, which may have written into a subdirectory after that was emptied.
+// RestoreLabels follows the closing of a store, which may have written into a subdirectory after that was emptied.
 // With the label of the data directory, the store has opened only its own volumes.
-func (d directory) restoreLabels(storeID uint64) error {
+func (d Directory) RestoreLabels(storeID uint64) error {
 	if err := d.checkUnlabeledVolumes(storeID); !errors.Is(err, errEmptySubdirectory) {
 		return err
 	}

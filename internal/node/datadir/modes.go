@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -20,7 +20,7 @@ func RestrictDirectory(path string) error {
 		failure = restrictFile(path)
 	}
 	for _, name := range []string{LockName, identityName, topologyName, identityName + disk.CopySuffix, topologyName + disk.CopySuffix,
-		identityName + disk.TemporarySuffix, topologyName + disk.TemporarySuffix, damagedName, formerNodesName, discardName, preparedJoinName, clockLeadsName, storedTimeName} {
+		identityName + disk.TemporarySuffix, topologyName + disk.TemporarySuffix, damagedName, formerNodesName, discardName, preparedJoinName, ClockLeadsName, StoredTimeName} {
 		failure = errors.Join(failure, restrictFile(filepath.Join(path, name)))
 	}
 	// The node reports a directory that it cannot list.
