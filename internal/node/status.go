@@ -65,21 +65,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	status.SlowReason = s.health.GetSlowReason()
 	space := s.space.report.Load()
 	status.FreeBytes, status.ReserveBytes, status.DiskBytes = uint64(space.freeBytes), uint64(space.reserveBytes), space.diskBytes
-	if err := s.node.checkAddress(); err != nil {
-		status.Problem = err.Error()
-	} else if space.isLow() {
-		status.Problem = space.describeProblem()
-	} else if stall, err := s.log.GetStall(); err != nil {
-		status.Problem = "the log cannot grow: " + err.Error()
-	} else if stall > health.MaxLogStall {
-		status.Problem = "a log sync has not finished after " + stall.String()
-	} else if s.lacksClusterTime() {
-		status.Problem = "the clocks of the reachable nodes disagree, and no time has a majority"
-	} else if tables.MaintenanceProblem != "" {
-		status.Problem = "a table compaction failed and is being retried: " + tables.MaintenanceProblem
-	} else {
-		status.Problem = s.health.GetProblem()
-	}
+	status.Problem = s.describeProblem(space, tables.MaintenanceProblem)
 
 	counters := status.Counters
 	counters["log_syncs"], counters["log_truncated_segments"] = log.SyncCount, log.TruncatedSegmentCount
@@ -89,6 +75,28 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	counters["expiry_bytes"], counters["snapshot_table_bytes"], counters["engine_wal_bytes"] = tables.ExpiryBytes, tables.SnapshotBytes, tables.WALBytes
 	counters["table_reused_bytes"] = tables.ReusedBytes
 	counters["peer_frames"], counters["peer_bytes"] = s.transport.GetSentCounts()
+}
+
+// describeProblem returns the most urgent problem, or "".
+func (s *store) describeProblem(space *spaceReport, maintenanceProblem string) string {
+	addressError := s.node.checkAddress()
+	stall, logError := s.log.GetStall()
+	switch {
+	case addressError != nil:
+		return addressError.Error()
+	case space.isLow():
+		return space.describeProblem()
+	case logError != nil:
+		return "the log cannot grow: " + logError.Error()
+	case stall > health.MaxLogStall:
+		return "a log sync has not finished after " + stall.String()
+	case s.lacksClusterTime():
+		return "the clocks of the reachable nodes disagree, and no time has a majority"
+	case maintenanceProblem != "":
+		return "a table compaction failed and is being retried: " + maintenanceProblem
+	default:
+		return s.health.GetProblem()
+	}
 }
 
 func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus) error {

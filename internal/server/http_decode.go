@@ -110,8 +110,9 @@ func decodeScan(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 
 func decodePut(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	operation := &onelogv1.Operation{Type: request.Put, Key: input.key, Value: input.body}
-	failure := input.addCondition(operation)
-	if failure == nil && input.query.Has("ttl") {
+	input.addCondition(operation)
+	var failure *onelogv1.Error
+	if input.query.Has("ttl") {
 		operation.TtlMs, failure = jsonapi.ParseDuration("ttl", input.query.Get("ttl"))
 	}
 	return input.newWrite(failure, operation)
@@ -119,7 +120,8 @@ func decodePut(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 
 func decodeDelete(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	operation := &onelogv1.Operation{Type: request.Delete, Key: input.key}
-	return input.newWrite(input.addCondition(operation), operation)
+	input.addCondition(operation)
+	return input.newWrite(nil, operation)
 }
 
 func decodeIncrement(input httpInput) (*onelogv1.Request, *onelogv1.Error) {

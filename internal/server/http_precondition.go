@@ -80,7 +80,7 @@ func (p preconditions) intersectSets() versionSet {
 }
 
 // addCondition makes a put or delete depend on If-Match and If-None-Match.
-func (i httpInput) addCondition(operation *onelogv1.Operation) *onelogv1.Error {
+func (i httpInput) addCondition(operation *onelogv1.Operation) {
 	switch set := i.preconditions.intersectSets(); {
 	case set.isComplement && len(set.versions) == 0:
 	case set.isComplement && slices.Equal(set.versions, []uint64{0}):
@@ -94,5 +94,4 @@ func (i httpInput) addCondition(operation *onelogv1.Operation) *onelogv1.Error {
 	default:
 		operation.Condition, operation.ExpectedVersions = onelogv1.Condition_CONDITION_VERSION_IN, set.versions
 	}
-	return nil
 }

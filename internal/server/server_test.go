@@ -56,13 +56,16 @@ type openFunc func(ctx context.Context, nodeID uint32) rpc.RequestStream
 
 // runWithEachProtocol runs a test of streams over gRPC and over the framed protocol.
 func runWithEachProtocol(t *testing.T, test func(*testing.T, *servertest.Cluster, openFunc)) {
-	for name, openStream := range map[string]func(rpc.Dialer, context.Context, string, uint64) (rpc.RequestStream, error){
-		"gRPC": servertest.OpenGRPCStream, "framed": rpc.Dialer.OpenFramedStream,
+	for name, openStream := range map[string]func(context.Context, rpc.Dialer, string, uint64) (rpc.RequestStream, error){
+		"gRPC": servertest.OpenGRPCStream,
+		"framed": func(ctx context.Context, dialer rpc.Dialer, address string, clusterID uint64) (rpc.RequestStream, error) {
+			return dialer.OpenFramedStream(ctx, address, clusterID)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runTest(t, func(t *testing.T, c *servertest.Cluster) {
 				test(t, c, func(ctx context.Context, nodeID uint32) rpc.RequestStream {
-					stream, err := openStream(rpc.Dialer{Network: c.Network}, ctx, servertest.GetAddress(nodeID), c.Topology.Load().ClusterId)
+					stream, err := openStream(ctx, rpc.Dialer{Network: c.Network}, servertest.GetAddress(nodeID), c.Topology.Load().ClusterId)
 					require.NoError(t, err)
 					return stream
 				})

@@ -14,7 +14,7 @@ import (
 type grpcStream struct{ onelogv1.KV_StreamClient }
 
 // OpenGRPCStream opens KV.Stream like a generated gRPC client. The stream ends with ctx.
-func OpenGRPCStream(dialer rpc.Dialer, ctx context.Context, address string, clusterID uint64) (rpc.RequestStream, error) {
+func OpenGRPCStream(ctx context.Context, dialer rpc.Dialer, address string, clusterID uint64) (rpc.RequestStream, error) {
 	connection, err := dialer.Dial(address)
 	if err != nil {
 		return nil, err
