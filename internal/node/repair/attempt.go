@@ -195,10 +195,7 @@ func (a *attempt) streamRecords(
 		}
 		visit := func(state *nodev1.AppliedState) error { return visitState(ctx, state) }
 		return s.config.Transfers.ReadRecords(ctx, abort, chunks.Recv, visit, func(key, record []byte) error {
-			// A source of format version 2 starts at the first key.
-			if a.receivedBytes += int64(len(key) + len(record)); bytes.Compare(key, position.LastKey) <= 0 {
-				return nil
-			}
+			a.receivedBytes += int64(len(key) + len(record))
 			return add(key, record)
 		})
 	})

@@ -50,7 +50,7 @@ func (s *Service) readLoadedPage(ctx context.Context, request *nodev1.ReplicaReq
 	})
 }
 
-// fetchPages omits the sources that fail, such as those of earlier releases. Fewer pages decide fewer keys.
+// fetchPages omits the sources that fail. Fewer pages decide fewer keys.
 func (a *attempt) fetchPages(ctx context.Context, sources []*nodev1.Member, position *nodev1.Repair) (pages []*nodev1.RepairPage) {
 	fetchPage := func(ctx context.Context, _ context.CancelCauseFunc, client nodev1.NodeClient, request *nodev1.ReplicaRequest) error {
 		ctx, cancel := context.WithTimeout(ctx, transfer.ProgressTimeout)

@@ -111,8 +111,7 @@ func (s *Service) SendReplica(ctx context.Context, abort context.CancelCauseFunc
 	return s.writeSnapshot(ctx, request.ShardId, s.newRequestedCapture(request), limitSendTime(send, transferTimeout, abort))
 }
 
-// OfferSnapshot returns once the member to has installed a snapshot. Only a node of
-// release 1.0.0 does not pull, and gets the leader's state once it is ready for it.
+// OfferSnapshot returns once the member to has installed a snapshot from one of target.Sources.
 func (s *Service) OfferSnapshot(ctx context.Context, target *nodev1.SnapshotTarget, to *nodev1.Member) error {
 	connection, err := s.config.Peers.DialNode(to.NodeId)
 	if err != nil {
@@ -122,7 +121,7 @@ func (s *Service) OfferSnapshot(ctx context.Context, target *nodev1.SnapshotTarg
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	s.config.Peers.StartJob(func() { s.config.Peers.abortOnPeerLoss(ctx, abort, to) })
-	return snapshot.Install(ctx, nodev1.NewNodeClient(connection), target, transferTimeout, func(send snapshot.SendFunc) error {
-		return s.writeSnapshot(ctx, target.ShardId, s.CaptureApplied, send)
+	return snapshot.Install(ctx, nodev1.NewNodeClient(connection), target, transferTimeout, func(snapshot.SendFunc) error {
+		return fmt.Errorf("node %d does not pull shard %d from any of %d sources", to.NodeId, target.ShardId, len(target.Sources))
 	})
 }

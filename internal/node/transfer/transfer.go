@@ -1,6 +1,6 @@
 // Package transfer copies the state of a replica to another node: a snapshot, and the entries that commit meanwhile.
 //
-// The leader offers sources, and the receiver pulls from one of them. A restore offers none, and pushes. The package
+// The leader offers sources, and the receiver pulls from one of them. A command offers none, and pushes. The package
 // streams and builds tables. Its Host decides whether a snapshot may replace a replica, and does that in one step.
 //
 // Invariants:
