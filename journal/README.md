@@ -76,6 +76,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Scans over hash-table memtables](scans.md) | current |
 | testing | [Consensus as a package of its own, with a simulator](consensus-simulator.md) | current |
 | testing | [A gate that gives the same answer every time](deterministic-gate.md) | current |
+| testing | [One queue for all checks](one-queue-for-all-checks.md) | current |
 | testing | [Simulation](simulation.md) | current |
 | time | [The age bound of stale reads](stale-read-bound.md) | current |
 | time | [Each node stores cluster time](stored-cluster-time.md) | current |
