@@ -160,12 +160,15 @@ func TestObserver_ReportsChangedCountersAndWritesVisualization(t *testing.T) {
 	var failedChecks []string
 	for _, promise := range report.Promises {
 		for _, check := range promise.Checks {
-			if check.ViolationCount > 0 {
+			// The changed counter is part of a sum only if a transaction has also incremented another.
+			if check.ViolationCount > 0 && check.Name != history.CheckConservation {
 				failedChecks = append(failedChecks, check.Name)
 			}
 		}
 	}
-	require.ElementsMatch(t, []string{history.CheckExactlyOnce, history.CheckLinearizable, checkAcknowledged, checkNoMajority}, failedChecks)
+	require.ElementsMatch(t, []string{
+		history.CheckExactlyOnce, history.CheckLinearizable, history.CheckSerializable, checkAcknowledged, checkNoMajority,
+	}, failedChecks)
 	require.FileExists(t, filepath.Join(options.OutputDirectory, "history.jsonl"))
 	require.FileExists(t, filepath.Join(options.OutputDirectory, "history-1-0-0.html"))
 }

@@ -35,6 +35,7 @@ var promises = []struct {
 	{"1. Acknowledged writes are durable", []string{history.CheckExactlyOnce, checkAcknowledged, checkEquality}},
 	{"2. Operations are linearizable and run exactly once", []string{
 		history.CheckLinearizable, history.CheckRetries, checkDuplicates, history.CheckVersions, history.CheckExpiry, history.CheckErrors,
+		history.CheckSerializable, history.CheckConservation,
 	}},
 	{"3. A restarted replica catches up before it serves reads", []string{checkCaughtUp}},
 	{"4. A shard without a majority refuses requests", []string{checkNoMajority}},

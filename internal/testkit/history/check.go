@@ -18,6 +18,8 @@ import (
 // The names of the checks in a Report.
 const (
 	CheckLinearizable = "linearizable"
+	CheckSerializable = "strictly_serializable"
+	CheckConservation = "money_conserved"
 	CheckExactlyOnce  = "exactly_once"
 	CheckRetries      = "retry_returns_first_result"
 	CheckVersions     = "versions_never_reused"
@@ -122,6 +124,10 @@ func Check(calls History, options CheckOptions) (*Report, error) {
 			check.checkPartition(partitionCalls, &result)
 		}
 		report.Checks = append(report.Checks, result)
+	}
+	serializable, conserved := checkTransactions(calls)
+	report.Checks = append(report.Checks, serializable, conserved)
+	for _, result := range report.Checks {
 		report.ViolationCount += result.ViolationCount
 	}
 	if report.ViolationCount == 0 || options.OutputDirectory == "" {

@@ -168,11 +168,11 @@ func TestCheck_AcceptsCorrectStoreWithUnknownOutcomes(t *testing.T) {
 
 func TestCheck_DetectsEachDefect(t *testing.T) {
 	for storeDefect, expectedChecks := range map[defect][]string{
-		losesWrites:         {CheckLinearizable, CheckExactlyOnce},
-		appliesRefused:      {CheckLinearizable, CheckExactlyOnce},
-		skipsDeduplication:  {CheckLinearizable, CheckExactlyOnce, CheckRetries},
-		readsOldState:       {CheckLinearizable},
-		restartsVersions:    {CheckLinearizable, CheckVersions},
+		losesWrites:         {CheckLinearizable, CheckExactlyOnce, CheckSerializable, CheckConservation},
+		appliesRefused:      {CheckLinearizable, CheckExactlyOnce, CheckSerializable, CheckConservation},
+		skipsDeduplication:  {CheckLinearizable, CheckExactlyOnce, CheckRetries, CheckSerializable, CheckConservation},
+		readsOldState:       {CheckLinearizable, CheckSerializable},
+		restartsVersions:    {CheckLinearizable, CheckVersions, CheckSerializable},
 		expiresEarly:        {CheckExpiry},
 		neverExpires:        {CheckExpiry},
 		refusesValidRequest: {CheckErrors},
@@ -206,6 +206,7 @@ func TestCheck_ReportsExceededStepLimitAsViolation(t *testing.T) {
 	}
 	report, err := Check(calls, CheckOptions{MaxStepCount: 10_000})
 	require.NoError(t, err)
-	require.Equal(t, 1, report.ViolationCount)
+	require.Equal(t, CheckLinearizable, report.Checks[0].Name)
+	require.Equal(t, 1, report.Checks[0].ViolationCount)
 	require.Contains(t, report.String(), "exceeded its limit of 10000 steps")
 }
