@@ -21,7 +21,7 @@ func (r *Recovery) listLostStores() (storeIDs []uint64) {
 			descriptor, status := planner.FindNode(r.survey.Topology, nodeID), r.survey.Statuses[nodeID]
 			member := planner.FindMember(r.survey.Shards[shard.ShardID].Membership, nodeID)
 			for _, storeID := range append([]uint64{descriptor.StoreId, member.GetStoreId()}, descriptor.FormerStoreIds...) {
-				isInUse := storeID == status.Node.StoreId && status.State != nodev1.NodeStatus_STATE_DAMAGED
+				isInUse := storeID == status.GetNode().GetStoreId() && status.GetState() != nodev1.NodeStatus_STATE_DAMAGED
 				if storeID != 0 && !isInUse && !slices.Contains(storeIDs, storeID) {
 					storeIDs = append(storeIDs, storeID)
 				}

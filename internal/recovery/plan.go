@@ -116,7 +116,7 @@ func (r *Recovery) checkNodeAnswers(nodeID uint32) error {
 	descriptor, status := planner.FindNode(r.survey.Topology, nodeID), r.survey.Statuses[nodeID]
 	switch {
 	case status == nil:
-		return fmt.Errorf("node %d %w at %s (%v), and may still serve: start it, or %s",
+		return fmt.Errorf("node %d %w at %s (%w), and may still serve: start it, or %s",
 			nodeID, errNoAnswer, descriptor.ClientAddress, r.survey.Failures[nodeID], SilentNodeAdvice)
 	case planner.IsServing(descriptor, status):
 		return nil

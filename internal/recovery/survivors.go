@@ -7,6 +7,7 @@ import (
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // BackUpSurvivors is backup.Create for a cluster that may lack majorities. A shard without a leader is copied from
@@ -19,7 +20,11 @@ func BackUpSurvivors(ctx context.Context, client *cluster.Client, options Source
 	if err != nil {
 		return nil, err
 	}
-	survey, substitutes := client.TakeCompleteSurvey(ctx), make(map[uint32]backup.Substitute)
+	survey, err := waitForStartingNodes(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	substitutes := make(map[uint32]backup.Substitute)
 	for index, report := range survey.Shards {
 		shardID := uint32(index)
 		if shardID == keyspace.MetadataShard || report.HasConfirmedLeader() {
@@ -30,13 +35,29 @@ func BackUpSurvivors(ctx context.Context, client *cluster.Client, options Source
 			return nil, fmt.Errorf("shard %d has no leader, and %w", shardID, err)
 		}
 		substitutes[shardID] = backup.Substitute{NodeID: shard.SourceNodeID, WriteFile: func(ctx context.Context) (backup.ShardFile, error) {
-			if shard.Source == SourceReplica {
+			switch shard.Source {
+			case SourceReplica:
 				return copyReplica(ctx, client, shard.source, nil, directory)
-			} else if shard.Source == SourceBackup {
+			case SourceBackup:
 				return directory.CopyFile(ctx, *options.Backup, shardID)
+			default:
+				return directory.WriteEmptyFile(ctx, shardID)
 			}
-			return directory.WriteEmptyFile(ctx, shardID)
 		}}
 	}
 	return backup.CreateWithSubstitutes(ctx, client, directory, substitutes, onProgress)
+}
+
+// waitForStartingNodes returns a survey without a node that is opening its store, which may have the most recent logs.
+func waitForStartingNodes(ctx context.Context, client *cluster.Client) (survey *cluster.Survey, _ error) {
+	err := cluster.Retry(ctx, func() error {
+		survey = client.TakeCompleteSurvey(ctx)
+		for _, descriptor := range survey.Topology.Nodes {
+			if survey.Statuses[descriptor.Id].GetState() == nodev1.NodeStatus_STATE_STARTING {
+				return fmt.Errorf("node %d is starting: wait for it, or stop it", descriptor.Id)
+			}
+		}
+		return nil
+	})
+	return survey, err
 }

@@ -5,6 +5,11 @@ func init() { mutations = append(mutations, recoveryMutations...) }
 // recoveryMutations each let recover discard newer data, or leave a lost node in use.
 var recoveryMutations = []mutation{
 	{
+		name:         "backup_omits_starting_survivor",
+		replacements: []replacement{{"internal/recovery/survivors.go", "== nodev1.NodeStatus_STATE_STARTING", "== nodev1.NodeStatus_STATE_DAMAGED"}},
+		tests:        []testName{nameSimulationTest("TestBackUpSurvivors_WaitsForANodeThatIsStarting")},
+	},
+	{
 		name:         "silent_voter_counts_as_lost",
 		replacements: []replacement{{"internal/recovery/plan.go", "r.checkNodeAnswers(nodeID); err != nil", "r.checkNodeAnswers(nodeID); err != nil && r.survey.Statuses[nodeID] != nil"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RefusesWhileOneVoterIsSilent")},
@@ -87,7 +92,7 @@ var recoveryMutations = []mutation{
 	{
 		name:         "subdirectory_of_lost_store_erased",
 		replacements: []replacement{{"internal/cluster/planner/recovery.go", "return slices.Contains(topology.LostStoreIds, storeID)", "return false"}},
-		tests:        []testName{nameSimulationTest("TestRebuild_KeepsTheSubdirectoriesOfALostStore")},
+		tests:        []testName{namePlannerTest("TestListErasableStores_OmitsFencedFormerStores")},
 	},
 	{
 		name:         "checksum_of_replaced_replica_returned",

@@ -61,7 +61,7 @@ func TestRecover_LeavesOnlyTheShardWhoseMostRecentLogIsDamaged(t *testing.T) {
 				}
 				s.loseMajority(lost...)
 				damaged.setInterceptor(func(operation simdisk.Operation) error {
-					if isCalledFrom("(*repair).") {
+					if isCalledFrom("node/repair.") {
 						return failInstallations(operation)
 					}
 					return nil
@@ -119,7 +119,7 @@ func TestRecover_CountsNoUnloadedReplicaTowardTheMajority(t *testing.T) {
 		for _, machine := range s.nodes[:3] {
 			machine.flipBitInStates(testedShard)
 			machine.setInterceptor(func(operation simdisk.Operation) error {
-				if isInstallation(operation) && isCalledFrom("(*repair).") {
+				if isInstallation(operation) && isCalledFrom("node/repair.") {
 					return io.ErrShortWrite
 				}
 				return nil
@@ -183,5 +183,24 @@ func TestRecover_SkipsOrRecreatesOnlyTheShardWithoutASource(t *testing.T) {
 		require.Len(s.t, result.Shards, 1)
 		s.requireLinearizableValue(key, "", s.nodes...)
 		require.Greater(s.t, s.applyOnAny(newPut(key, "new"), s.nodes...).Results[0].Version, lostVersion)
+	})
+}
+
+// Only the slow survivor has the write.
+func TestBackUpSurvivors_WaitsForANodeThatIsStarting(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		lagging, slow := s.nodes[0], s.nodes[1]
+		s.crashNodes(simdisk.ProcessCrash, lagging)
+		s.applyOnAny(newPut(s.getKey(testedShard, "key"), "value"), s.nodes[1:]...)
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[1:]...)
+		slow.stallDisk(20*time.Second, isLogFile)
+		lagging.startProcess()
+		slow.startProcess()
+		manifest, err := recovery.BackUpSurvivors(s.newAdminContext(), s.requireAdminClient(s.adminDialer.Dial), recovery.SourceOptions{}, newMemoryDirectory(), nil)
+		require.NoError(s.t, err)
+		require.Equal(s.t, s.listDataShards(), manifest.IncompleteShards)
+		require.EqualValues(s.t, 1, manifest.Shards[testedShard-1].RecordCount)
+		s.startNodes()
 	})
 }
