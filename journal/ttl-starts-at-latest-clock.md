@@ -33,6 +33,6 @@ covered until the next poll. A starting peer counts with its wall clock, or the 
 ## Tests
 
 `TestTTL_IsNotShortenedByTheStepOfLateVoters` and `TestTTL_StartsAtAClockThatOnlyAnotherVoterMeasures`. Four tests demanded a punctual expiry
-beside a later clock. They now demand that the TTL lasts longer by exactly that clock's lead.
+beside a later clock. They now demand that the TTL lasts longer by exactly that clock's lead, or make the clocks equal first.
 
 The later start hid ten mutations of other mechanisms, because their tests let the clocks diverge before the TTL began. The clocks now diverge during it.

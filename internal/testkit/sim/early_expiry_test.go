@@ -280,8 +280,6 @@ func TestRollingRestart_SpreadsNoLateClock(t *testing.T) {
 }
 
 func TestTTL_IsNotShortenedByAChangeOfVoters(t *testing.T) {
-	// A rebuilt node starts from the earliest of its peers' clocks, so the late ones remain a majority.
-	expectedMargins := map[string]time.Duration{"drain": 0, "lost disk": 8 * time.Second}
 	for name, replaceVoter := range map[string]func(*simulation, *simNode){
 		"drain": (*simulation).drainAndWait,
 		"lost disk": func(s *simulation, machine *simNode) {
@@ -317,9 +315,10 @@ func TestTTL_IsNotShortenedByAChangeOfVoters(t *testing.T) {
 					leader.crashProcess(simdisk.ProcessCrash)
 					leader.startProcess()
 				})
-				// The delay has ended with that TTL, and only the lead of the latest clock remains.
+				// The delay has ended with that TTL. Equal clocks leave no other margin.
+				s.acceptClocks(8 * time.Second)
 				time.Sleep(time.Second)
-				s.requireTTLWithMargin(expectedMargins[name])
+				s.requireExactTTL()
 			})
 		})
 	}

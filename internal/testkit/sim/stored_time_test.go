@@ -66,16 +66,19 @@ func TestStoredTime_LimitsTheWallClocksOfAStartOfAllNodes(t *testing.T) {
 
 func TestStoredTime_ServesExactlyOnceAndShortensNoTTLAfterALongOutage(t *testing.T) {
 	runWithoutWorkload(t, func(s *simulation) {
-		const outage = time.Hour
+		// The running clients count downtime, so their estimates of cluster time are ahead by that afterwards.
+		const outage, downtime = time.Hour, 5 * time.Minute
 		requireReplay, earlierKey := s.applyPayment(), s.putToken(outage/2)
-		s.rebootAll(outage)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		time.Sleep(downtime)
+		s.rebootAll(outage - downtime)
 		// No process is left that has seen the start of all nodes.
 		for _, machine := range s.nodes {
 			machine.crashProcess(simdisk.ProcessCrash)
 			machine.startProcess()
 			s.waitUntilHealthy()
 		}
-		s.requireClusterTime(0, true)
+		s.requireClusterTime(-downtime, true)
 		status := s.requireClusterStatus()
 		require.True(s.t, status.Healthy)
 		require.Contains(s.t, status.Health.Problems[0].Advice, "onelog accept-clock")
@@ -84,7 +87,7 @@ func TestStoredTime_ServesExactlyOnceAndShortensNoTTLAfterALongOutage(t *testing
 		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
 		require.Equal(s.t, "token", s.readValue(earlierKey))
 		s.requireFullTTL(s.acceptWallClocks)
-		s.requireClusterTime(outage, false)
+		s.requireClusterTime(outage-downtime, false)
 		require.Empty(s.t, s.readValue(earlierKey))
 		requireReplay()
 		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
@@ -98,6 +101,8 @@ func TestStoredTime_OfNodesThatMissedAStepDecidesNoStart(t *testing.T) {
 				s.acceptClocks(-step)
 				s.crashNodes(simdisk.PowerLoss, s.nodes[:2]...)
 				s.acceptClocks(0)
+				// A write that first goes to a stopped node would end as unknown after the step.
+				s.readValue(s.getKey(testedShard, "absent"))
 				key := s.putToken(time.Hour)
 				s.rebootAll(0)
 				s.requireClusterTime(0, false)
