@@ -197,7 +197,7 @@ func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSu
 		return summary, nil
 	}
 	lineCount := c.checkpoint.GetPosition().LineCount
-	if saveError := c.checkpoint.Save(); saveError != nil || lineCount == 0 || !c.checkpoint.IsResumable() || errors.Is(err, bulk.ErrInputChanged) || errors.Is(err, bulk.ErrRecovered) {
+	if saveError := c.checkpoint.Save(); saveError != nil || lineCount == 0 || errors.Is(err, bulk.ErrInputChanged) || errors.Is(err, bulk.ErrRecovered) {
 		return summary, errors.Join(err, saveError)
 	}
 	return summary, fmt.Errorf("%w\nThe same command resumes after line %d", err, lineCount)

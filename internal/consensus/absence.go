@@ -81,7 +81,7 @@ func (g *Group) recordSightings(sender *member, m *wire.Message) {
 	}
 }
 
-// tickSightingPoll ends a poll without a result if too few voters report, as those of earlier releases do not. The next leader repeats it.
+// tickSightingPoll ends a poll without a result if too few voters report. The next leader repeats it.
 func (g *Group) tickSightingPoll() (busy bool) {
 	l := g.leader
 	if l.poll == nil {

@@ -138,7 +138,7 @@ func waitForAnswer(answer <-chan *onelogv1.Routing, deadline time.Time) *onelogv
 	}
 }
 
-// formatCluster omits the name for a node of format version 1, which reports none.
+// formatCluster omits the name for a node of release 1.0.0, which reports none.
 func formatCluster(routing *onelogv1.Routing) string {
 	if routing.ClusterName == "" {
 		return fmt.Sprintf("a cluster with ID %d that reports no name", routing.ClusterId)

@@ -92,7 +92,7 @@ type framedStream struct {
 	onProgress func()
 }
 
-// OpenFramedStream connects to a node of format version 2 or later. The stream ends with ctx.
+// OpenFramedStream connects to a node. The stream ends with ctx.
 func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID uint64) (RequestStream, error) {
 	connection, err := d.Network.Dial(ctx, address)
 	if err != nil {

@@ -42,7 +42,7 @@ const (
 // whose rejection of a pre-vote has named its last entry in Index and LogTerm.
 const KindCampaign MessageKind = 104
 
-// The messages that give a replica evidence of the membership changes that it has missed. Earlier releases ignore them.
+// The messages that give a replica evidence of the membership changes that it has missed.
 const (
 	// KindSightings asks a voter which boots of the other members it has seen. Index is the leader's membership version.
 	KindSightings MessageKind = 105 + iota

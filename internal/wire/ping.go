@@ -1,6 +1,6 @@
 package wire
 
-// The messages by which nodes compare their latencies, from format version 2. They
+// The messages by which nodes compare their latencies. They
 // belong to no shard, and each has a frame to itself.
 const (
 	// KindPing has the sender's monotonic time as Index, and its latency report as Context.

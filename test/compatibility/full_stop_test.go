@@ -160,6 +160,9 @@ func TestExternalUpgrade_OpensAnOlderClusterOnlyAfterAStopOfAllNodes(t *testing.
 			require.NoError(t, c.Terminate(last))
 			c.CommandBinary = current
 			c.RequireFailure(fullStopAdvice, c.GetNodes()[last-1].Command[1:]...)
+			if version < 3 {
+				c.RequireFailure("upgrade its nodes before its clients", "put", "key", "value", "--endpoints", c.Endpoints[0])
+			}
 			c.startNodes(released, last)
 			c.waitForStatusCheck()
 

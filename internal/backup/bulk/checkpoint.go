@@ -36,7 +36,7 @@ type checkpointContent struct {
 	Position  Position `json:"position"`
 	// Pending has the ends of the chunks after Position that may be partly written.
 	Pending []Position `json:"pending"`
-	// IsTracked is set if the shards know which lines of Pending they have written.
+	// IsTracked is set if the shards know which lines of Pending they have written. An import below format version 3 has not set it.
 	IsTracked bool `json:"is_tracked"`
 	// TopologyVersion is from the start of the latest run. It is 0 if an earlier release has written the file.
 	TopologyVersion uint64 `json:"topology_version"`
@@ -69,7 +69,7 @@ func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart 
 	case restart:
 	case stored.ClusterID != routing.ClusterId:
 		return nil, fmt.Errorf("checkpoint %s belongs to another cluster", path)
-	case version < checkpointVersion || !stored.isResumable():
+	case version < checkpointVersion || !stored.IsTracked && len(stored.Pending) > 0:
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrUntrackedWrites)
 	case stored.hasSentLines() && CheckNotRecovered(stored.TopologyVersion, routing) != nil:
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrRecovered)
@@ -77,7 +77,7 @@ func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart 
 		c.content = stored
 	}
 	c.content.TopologyVersion = routing.Version
-	c.content.IsTracked = c.content.IsTracked || routing.TracksImports
+	c.content.IsTracked = true
 	c.position.Store(new(c.content.Position))
 	return c, c.Save()
 }
@@ -104,11 +104,6 @@ func (c *Checkpoint) Save() error {
 	}
 	return disk.WriteFile(c.fs, c.path, checkpointVersion, payload)
 }
-
-// IsResumable reports whether OpenCheckpoint accepts what Save has written.
-func (c *Checkpoint) IsResumable() bool { return c.content.isResumable() }
-
-func (c *checkpointContent) isResumable() bool { return c.IsTracked || len(c.Pending) == 0 }
 
 // hasSentLines includes the pending chunks: a shard that has a later batch of one skips the earlier ones.
 func (c *checkpointContent) hasSentLines() bool {

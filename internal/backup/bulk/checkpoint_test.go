@@ -22,7 +22,7 @@ const (
 	trackedShardCount = 70
 )
 
-var trackingRouting = &onelogv1.Routing{ClusterId: 1, TracksImports: true}
+var trackingRouting = &onelogv1.Routing{ClusterId: 1}
 
 // trackingStore evaluates import positions as the shards do, and fails permanently after remainingCount writes.
 type trackingStore struct {
@@ -119,7 +119,7 @@ func TestImport_RefusesToResumeItsFirstChunkAfterARecovery(t *testing.T) {
 func TestImport_RefusesToRepeatUntrackedWrites(t *testing.T) {
 	lines, _ := buildLines(100, 100)
 	store, fs := newTrackingStore(), simdisk.New(1).Mount()
-	require.ErrorContains(t, store.runImport(t, fs, &onelogv1.Routing{ClusterId: 1}, lines, 50), "injected failure")
+	require.NoError(t, disk.WriteFile(fs, checkpointPath, checkpointVersion, []byte(`{"cluster_id":1,"import_id":3,"pending":[{}]}`)))
 	require.ErrorIs(t, store.runImport(t, fs, trackingRouting, lines, len(lines)), ErrUntrackedWrites)
 
 	require.NoError(t, disk.WriteFile(fs, checkpointPath, 1, []byte(`{"cluster_id":1,"import_id":3}`)))

@@ -81,7 +81,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	for index := range d.lanes {
 		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
 		writer := newLane(options, &progressTime)
-		if resumed.IsTracked {
+		if options.Checkpoint != nil {
 			writer.position = &onelogv1.ImportPosition{ImportId: options.id}
 		}
 		group.Go(func() error { return runLane(groupCtx, writer, d.lanes[index]) })
@@ -89,7 +89,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	group.Go(func() error { return d.dispatchChunks(groupCtx, chunks, pending) })
 	summary := ImportSummary{SkippedLineCount: resumed.Position.LineCount}
 	group.Go(func() error { return confirmChunks(groupCtx, pending, options, &summary) })
-	if err := group.Wait(); err != nil || !resumed.IsTracked {
+	if err := group.Wait(); err != nil || options.Checkpoint == nil {
 		return summary, err
 	}
 	// The shards may forget the import only once no run can repeat a chunk. That

@@ -38,7 +38,7 @@ func (s *mapStore) Submit(_ context.Context, message *onelogv1.Request, done fun
 		return
 	}
 	s.mutex.Lock()
-	if operation := message.Operations[0]; operation.Imported.GetVersionCounter() == 0 {
+	if operation := message.Operations[0]; operation.Imported.GetVersionCounter() == 0 && !message.ImportPosition.GetEndsImport() {
 		s.values[string(operation.Key)] = string(operation.Value)
 	}
 	s.mutex.Unlock()
