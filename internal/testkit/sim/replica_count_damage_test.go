@@ -16,7 +16,6 @@ func runReductionScenario(t *testing.T, scenario func(s *simulation, kept []*sim
 	options := newDamageOptions().keepMarkers()
 	options.nodeCount, options.replicaCount = 4, 4
 	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
-		s.stopWorkload()
 		topology := s.waitUntilBalanced().topology.CloneVT()
 		topology.ReplicaCount = 3
 		keptIDs := placement.Rebalance(topology)[testedShard].NodeIds
@@ -24,9 +23,11 @@ func runReductionScenario(t *testing.T, scenario func(s *simulation, kept []*sim
 		records := scenario(s, kept)
 		time.Sleep(unmountedDuration)
 		require.ElementsMatch(s.t, keptIDs, s.getPublishedNodes(testedShard))
+		// No running replica may repair another one from its cache.
 		for _, machine := range kept {
-			machine.restartWithFlippedBits()
+			machine.stopProcess()
 		}
+		startProcesses(kept...)
 		s.requireRecords(records)
 		s.setReplicaCount(4)
 	})
@@ -40,6 +41,7 @@ func (s *simulation) getPublishedNodes(shard uint32) []uint32 {
 func TestSetReplicaCount_RepairsARemainingReplicaBeforeItRemovesTheOthers(t *testing.T) {
 	runReductionScenario(t, func(s *simulation, kept []*simNode) []storedRecord {
 		records := s.storeRecords(testedShard)
+		s.stopWorkload()
 		for _, machine := range kept {
 			machine.restartWithFlippedBits(records[storedKeyCount/2])
 		}
@@ -52,6 +54,7 @@ func TestSetReplicaCount_RepairsARemainingReplicaBeforeItRemovesTheOthers(t *tes
 func TestSetReplicaCount_FindsDamageThatOnlyARestartReads(t *testing.T) {
 	for name, scenario := range map[string]func(*simulation, []*simNode) []storedRecord{
 		"log": func(s *simulation, kept []*simNode) []storedRecord {
+			s.stopWorkload()
 			records := s.storeLogRecords(slices.Repeat([]uint32{testedShard}, len(s.nodes)))
 			for _, machine := range kept {
 				machine.flipBitInValue(isLogFile, records[0].value)
@@ -65,6 +68,7 @@ func TestSetReplicaCount_FindsDamageThatOnlyARestartReads(t *testing.T) {
 			return records
 		},
 		"table": func(s *simulation, kept []*simNode) []storedRecord {
+			s.stopWorkload()
 			records := []storedRecord{s.putRecord(testedShard, 0)}
 			for index := range 4 * int(s.options.replayBudget) / storedValueSize {
 				s.putRecord(testedShard%uint32(s.options.shardCount)+1, index%2)
