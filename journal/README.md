@@ -45,6 +45,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | identity | [Old disks and copied directories](old-disks.md) | current |
 | identity | [A node with `log/` or `tables/` on its own volume](subdirectory-volumes.md) | current |
 | identity | [No rebuild erases an unlabeled volume](unlabeled-volumes-are-kept.md) | current |
+| membership | [A cluster with fewer than three replicas never changes its members](at-least-three-replicas.md) | current |
 | monitoring | [One health model for `status` and the status page](health-model.md) | current |
 | monitoring | [The server's log output](log-output.md) | current |
 | monitoring | [Metrics and the status page](observability.md) | current |
@@ -82,6 +83,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [Each node stores cluster time](stored-cluster-time.md) | current |
 | time | [Time under wrong clocks](time.md) | current |
 | time | [Every TTL starts at the latest clock](ttl-starts-at-latest-clock.md) | current |
+| upgrade | [A rolling upgrade starts only from the previous release](one-upgrade-path.md) | current |
 
 ## Measurements
 
@@ -138,7 +140,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | open |
 | consensus | [A crash during a start discarded the marker](interrupted-start-marker.md) | current |
 | consensus | [A marker after membership changes that its replica has missed](missed-removal.md) | current |
-| consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | open |
+| consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
 | consensus | [A marker that was counted in an outdated membership](outdated-marker.md) | current |
 | consensus | [The rejection of an old pre-vote delayed a failover](outdated-pre-vote.md) | current |
 | consensus | [A large message never finished on a slow link](slow-links.md) | current |
@@ -183,14 +185,14 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | fleet | [The restoration of copysets panicked without an active node](restore-copysets-panic.md) | current |
 | fleet | [A dead node that returns behind a relay stays dead](returned-node-behind-relay.md) | current |
 | formats | [New fields changed the checksum of a shard's state between releases](field-order-in-checksums.md) | current |
-| formats | [Format version 1 admitted an old disk after the upgrade](format-1-admits-old-disk.md) | current |
-| formats | [A restarted node decoded HTTP as format version 1](http-format-after-restart.md) | current |
+| formats | [Format version 1 admitted an old disk after the upgrade](format-1-admits-old-disk.md) | superseded by [one-upgrade-path](one-upgrade-path.md) |
+| formats | [A restarted node decoded HTTP as format version 1](http-format-after-restart.md) | superseded by [one-upgrade-path](one-upgrade-path.md) |
 | formats | [An empty node of an older release joined after the format version was reserved](old-release-after-reservation.md) | current |
-| formats | [A rollback after a salvage without a state condemns the store](rollback-after-salvage.md) | current |
+| formats | [A rollback after a salvage without a state condemns the store](rollback-after-salvage.md) | superseded by [one-upgrade-path](one-upgrade-path.md) |
 | identity | [Intact nodes that cannot return at other addresses](address-changes.md) | current |
 | identity | [A late answer made the controller replace a store that had returned](late-poll-replaces-store.md) | current |
-| identity | [An old disk of an only voter served beside outdated nodes](old-only-voter-beside-outdated-nodes.md) | current |
-| identity | [An old disk of an only voter answered reads](old-only-voter.md) | current |
+| identity | [An old disk of an only voter served beside outdated nodes](old-only-voter-beside-outdated-nodes.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
+| identity | [An old disk of an only voter answered reads](old-only-voter.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
 | identity | [A node was not rebuilt beside its own volume](own-volume-blocks-rebuild.md) | current |
 | identity | [A rebuild erased the `log/` or `tables/` volume of another cluster](rebuild-erases-other-volume.md) | current |
 | identity | [Expired certificates let a stray endpoint win](refusing-endpoints.md) | current |
@@ -220,7 +222,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [An overload with gaps in its arrivals was never limited](uneven-overload.md) | current |
 | performance | [`bench` reported wrong answers on a correct, recovered cluster](bench-rejects-delayed-expiry.md) | current |
 | recovery | [`verify` removed a healthy replica after `recover`](checksum-of-replaced-replica.md) | current |
-| recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | superseded by [one-upgrade-path](one-upgrade-path.md), [smaller-recover](smaller-recover.md) |
 | recovery | [An earlier recovery erased a later one](earlier-recovery-wins.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased the only copy of acknowledged writes](fenced-writes-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | superseded by [smaller-recover](smaller-recover.md) |

@@ -16,7 +16,7 @@ def main(is_control: bool) -> int:
         def list_short_shards() -> list:
             return [shard["id"] for shard in fleet.get_status()["shards"] if len(set(shard["voters"]) - {stopped_id}) < 3]
 
-        fleet.initialize_cluster(4, 3)
+        fleet.initialize_cluster(1, 3)
         for node in fleet.nodes:
             node.stop_process()
         fleet.start_nodes(fleet.nodes)
