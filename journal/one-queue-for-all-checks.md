@@ -39,14 +39,14 @@ upgrade tests, and a minute for the installation, the expected duration is about
 
 308 of 312 mutations change only function bodies and imports. The other four keep their own builds. All 312 were still detected, in 854
 core-seconds, of which 204 were the builds. A dispatch could itself make a test fail, which would count as a detection. In a control run,
-each copy had the original body: the first tests of 300 mutations then passed, and the one other failed without any mutation too.
+each copy had the original body: the first tests of 300 mutations then passed. Two other tests failed, as they did at that commit without any overlay of mutations.
 
 ## Scheduling
 
 | Question | Options | Choice |
 |---|---|---|
 | Cores for real-process tests | CPU affinity, or reservations | Reservations. Each other job is limited by `GOMAXPROCS` to about what it reserves, and builds and simulations run at niceness 19. Affinity leaves a core idle while its test waits, and these tests mostly wait |
-| `test/limits` | Alone on the machine for 100 s, or a large reservation | 12 cores per test. Its tests use 0.1 to 6.3 cores on average, and passed beside a load of about 25 |
+| `test/limits` | Alone on the machine for 100 s, or a large reservation | 12 cores per test. Its tests use 0.1 to 6.3 cores on average, and passed at a load of 18 to 25 |
 | Subtests, which cannot be listed without running them | A flag in each test, a patch of `testing`, or names from the last run | Names from the cost table, plus one job that skips exactly those. An outdated table costs time, and never a subtest |
 | A large job at the head of the queue | Start smaller ones meanwhile, or wait | Wait, so that the large job is not the last to start |
 | Ports | A network namespace per job, or the existing reservation | The reservation is a bound UDP socket, so it already holds across processes |
