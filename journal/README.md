@@ -78,6 +78,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [Consensus as a package of its own, with a simulator](consensus-simulator.md) | current |
 | testing | [A gate that gives the same answer every time](deterministic-gate.md) | current |
 | testing | [One queue for all checks](one-queue-for-all-checks.md) | current |
+| testing | [Histories are checked across keys by dependency cycles](serializability-checker.md) | current |
 | testing | [Simulation](simulation.md) | current |
 | time | [The age bound of stale reads](stale-read-bound.md) | current |
 | time | [Each node stores cluster time](stored-cluster-time.md) | current |
@@ -271,6 +272,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A suspension before the first retry deadline applied a write again](suspension-before-first-deadline.md) | current |
 | retries | [A refused attempt counted as unknown](withdrawn-attempts.md) | current |
 | security | [A step of the wall clocks refused every TLS connection](certificate-clock.md) | current |
+| security | [A failed lookup's error belongs to its own request](read-errors.md) | current |
 | security | [A certificate without a role could exhaust a node](roleless-callers.md) | current |
 | security | [Gaps in roles, the audit log and file modes](roles-and-modes.md) | current |
 | space | [A drain ignores its timeout while a destination's disk is full](drain-to-full-disk.md) | current |
@@ -288,6 +290,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [The log beyond its budgets](log-budget-excess.md) | current |
 | storage | [A refused start changed the data directory](refused-start-changed-log.md) | current |
 | storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
+| storage | [Deletes leaked the metadata of tables](table-statistics-queue.md) | current |
 | storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
 | time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | superseded by [ttl-starts-at-latest-clock](ttl-starts-at-latest-clock.md) |

@@ -1,6 +1,7 @@
 // Package history runs a randomized workload through the public client,
 // records every request and response, and checks the record against the
-// store's promises.
+// store's promises: each partition key by itself, and all keys together with
+// package serializability.
 //
 //	workload := history.NewWorkload(config)
 //	workload.Run(faultContext)        // while faults are injected

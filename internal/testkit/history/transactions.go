@@ -127,6 +127,7 @@ func convertOperations(request *onelogv1.Request, response *onelogv1.Response) (
 		case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 			converted.Type, converted.Delta, converted.Value = serializability.Increment, operation.Delta, strconv.FormatInt(result.Counter, 10)
 		default:
+			// A new type must not pass unchecked. Package serializability also has appends and reads of their lists.
 			panic(fmt.Sprintf("operation type %v has no conversion", operation.Type))
 		}
 		operations = append(operations, converted)

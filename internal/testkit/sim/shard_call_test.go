@@ -55,11 +55,10 @@ func (c callSource) executeCall(class request.Class, message *onelogv1.Request) 
 	return response
 }
 
-func (c callSource) requireApplied(class request.Class, message *onelogv1.Request) *onelogv1.Response {
+func (c callSource) requireApplied(class request.Class, message *onelogv1.Request) {
 	c.simulation.t.Helper()
 	response := c.executeCall(class, message)
 	require.Equal(c.simulation.t, outcomeApplied, response.Outcome, "%v", response)
-	return response
 }
 
 func TestCall_ReachesEveryShardAndBoundsItsResults(t *testing.T) {

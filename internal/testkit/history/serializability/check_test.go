@@ -41,8 +41,9 @@ func newTransaction(startTime, endTime time.Duration, operations ...Operation) T
 	return Transaction{StartTime: startTime, EndTime: endTime, Operations: operations}
 }
 
-func newUnknown(startTime time.Duration, operations ...Operation) Transaction {
-	return Transaction{StartTime: startTime, EndTime: startTime + 1, IsUnknown: true, Operations: operations}
+// newUnknown starts at time 10.
+func newUnknown(operations ...Operation) Transaction {
+	return Transaction{StartTime: 10, EndTime: 11, IsUnknown: true, Operations: operations}
 }
 
 func newFinalRead(startTime time.Duration, operation Operation) Transaction {
@@ -53,7 +54,7 @@ func newFinalRead(startTime time.Duration, operation Operation) Transaction {
 func TestCheck_FindsEachAnomalyAndAcceptsItsNearestValidHistory(t *testing.T) {
 	funding := newTransaction(0, 1, newPut("A", 1, "100"), newPut("B", 1, "0"))
 	transfer := newTransaction(10, 20, newIncrement("A", -10, 2, 90), newCredit("B", 10))
-	unknownTransfer := newUnknown(10, newCredit("A", -10), newCredit("B", 10))
+	unknownTransfer := newUnknown(newCredit("A", -10), newCredit("B", 10))
 	initialPuts := newTransaction(0, 1, newPut("x", 1, "old"), newPut("y", 1, "old"))
 	for name, test := range map[string]struct {
 		valid           []Transaction
@@ -87,7 +88,7 @@ func TestCheck_FindsEachAnomalyAndAcceptsItsNearestValidHistory(t *testing.T) {
 			[]Kind{KindValue}, `counter "B" is "1", expected 11`,
 		},
 		"credit that disappears": {
-			[]Transaction{funding, newUnknown(10, newCredit("B", 10)), newTransaction(30, 40, newRead("B", 2, "10")), newTransaction(30, 40, newIncrement("B", 1, 3, 11))},
+			[]Transaction{funding, newUnknown(newCredit("B", 10)), newTransaction(30, 40, newRead("B", 2, "10")), newTransaction(30, 40, newIncrement("B", 1, 3, 11))},
 			newTransaction(30, 40, newIncrement("B", 1, 3, 1)),
 			[]Kind{KindValue}, `counter "B" is "1", expected 11`,
 		},
@@ -151,12 +152,12 @@ func TestCheck_FindsEachAnomalyAndAcceptsItsNearestValidHistory(t *testing.T) {
 			[]Kind{KindCycle}, `T2 -(read-write "x")-> T0`,
 		},
 		"half of two puts with an unknown outcome": {
-			[]Transaction{initialPuts, newUnknown(10, newPut("x", 0, "new"), newPut("y", 0, "new")), newTransaction(30, 31, newRead("x", 2, "new"), newRead("y", 2, "new"))},
+			[]Transaction{initialPuts, newUnknown(newPut("x", 0, "new"), newPut("y", 0, "new")), newTransaction(30, 31, newRead("x", 2, "new"), newRead("y", 2, "new"))},
 			newTransaction(30, 31, newRead("x", 2, "new"), newRead("y", 1, "old")),
 			[]Kind{KindCycle}, `T1 -(write-read "x")-> T2`,
 		},
 		"put that applies twice": {
-			[]Transaction{newUnknown(10, newPut("x", 0, "new")), newTransaction(30, 31, newRead("x", 2, "new")), newTransaction(40, 41, newRead("x", 2, "new"))},
+			[]Transaction{newUnknown(newPut("x", 0, "new")), newTransaction(30, 31, newRead("x", 2, "new")), newTransaction(40, 41, newRead("x", 2, "new"))},
 			newTransaction(40, 41, newRead("x", 3, "new")),
 			[]Kind{KindValue}, "one put has written versions 2 and 3",
 		},
@@ -181,7 +182,7 @@ func TestCheck_FindsEachAnomalyAndAcceptsItsNearestValidHistory(t *testing.T) {
 			[]Kind{KindValue}, "contradicts the transaction's earlier operations",
 		},
 		"append to only one of two lists": {
-			[]Transaction{newUnknown(10, newAppend("a/", "1"), newAppend("b/", "1")), newTransaction(30, 31, newListRead("a/", "1")), newTransaction(32, 33, newListRead("b/", "1"))},
+			[]Transaction{newUnknown(newAppend("a/", "1"), newAppend("b/", "1")), newTransaction(30, 31, newListRead("a/", "1")), newTransaction(32, 33, newListRead("b/", "1"))},
 			newTransaction(32, 33, newListRead("b/")),
 			[]Kind{KindCycle}, `T2 -(read-write "b/")-> T0`,
 		},
@@ -197,7 +198,7 @@ func TestCheck_FindsEachAnomalyAndAcceptsItsNearestValidHistory(t *testing.T) {
 		},
 		"reads of a list that exclude each other": {
 			[]Transaction{
-				newUnknown(10, newAppend("a/", "1")), newUnknown(10, newAppend("a/", "2")),
+				newUnknown(newAppend("a/", "1")), newUnknown(newAppend("a/", "2")),
 				newTransaction(30, 31, newListRead("a/", "1")), newTransaction(30, 31, newListRead("a/", "2", "1")),
 			},
 			newTransaction(30, 31, newListRead("a/", "2")),
