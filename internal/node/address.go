@@ -32,7 +32,7 @@ func (n *Node) LoadRoutingTopology() *nodev1.Topology {
 
 // checkAddress returns an error if the process is known not to be at the node's registered address.
 func (n *Node) checkAddress() error {
-	own := findDescriptor(n.LoadTopology(), n.GetNodeID())
+	own := n.LoadTopology().FindNode(n.GetNodeID())
 	if n.isAddressConfirmed.Load() || n.isAddressOwn.Load() || own == nil || (own.ClientAddress == n.config.ClientAddress && !n.isAddressTaken.Load()) {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (n *Node) checkAddress() error {
 // checkEndpoint returns an error unless the topology leads the caller to this
 // process. Otherwise an administrative command could act on another cluster.
 func (n *Node) checkEndpoint(ctx context.Context) error {
-	own := findDescriptor(n.LoadTopology(), n.GetNodeID())
+	own := n.LoadTopology().FindNode(n.GetNodeID())
 	if err := n.checkAddress(); err != nil || own == nil || n.isAddressConfirmed.Load() || n.isAddressOwn.Load() ||
 		slices.Contains(metadata.ValueFromIncomingContext(ctx, ":authority"), own.ClientAddress) {
 		return err
@@ -53,7 +53,7 @@ func (n *Node) checkEndpoint(ctx context.Context) error {
 
 // SetProcessHeader describes this process in a response that has the addresses of topology.
 func (n *Node) SetProcessHeader(ctx context.Context, topology *nodev1.Topology) {
-	if own := findDescriptor(topology, n.GetNodeID()); own.GetClientAddress() != "" {
+	if own := topology.FindNode(n.GetNodeID()); own.GetClientAddress() != "" {
 		rpc.Process{ID: n.config.ProcessID, RegisteredAddress: own.ClientAddress, IsConfirmed: n.isAddressConfirmed.Load()}.SetHeader(ctx)
 	}
 }
@@ -68,7 +68,7 @@ type forwardingNetwork struct {
 func (n *Node) GetForwardingNetwork() network.Network { return forwardingNetwork{n.config.Network, n} }
 
 func (f forwardingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if n := f.node; !n.isAddressConfirmed.Load() && address == findDescriptor(n.LoadTopology(), n.GetNodeID()).GetClientAddress() {
+	if n := f.node; !n.isAddressConfirmed.Load() && address == n.LoadTopology().FindNode(n.GetNodeID()).GetClientAddress() {
 		return nil, fmt.Errorf("this process has not reached itself at its registered address %s", address)
 	}
 	return f.Network.Dial(ctx, address)

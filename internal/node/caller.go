@@ -58,7 +58,7 @@ func (n *Node) findCallerAt(ctx context.Context, address string, caller rpc.Proc
 // probeNode answers a peer that checks whether its client address is reachable.
 // It succeeds for a node that the local topology lacks.
 func (n *Node) probeNode(ctx context.Context, nodeID uint32) error {
-	descriptor := findDescriptor(n.LoadTopology(), nodeID)
+	descriptor := n.LoadTopology().FindNode(nodeID)
 	if descriptor == nil {
 		return nil
 	}

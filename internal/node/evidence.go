@@ -38,7 +38,7 @@ func (w *worker) updateMarker(hosted *hostedReplica) (isPending bool) {
 // getPossibleLoss returns whether the log may lack entries that this store has acknowledged. A former store that
 // returns is under that suspicion, because the directory was exchanged twice, and peers may have been rebuilt meanwhile.
 func (s *store) getPossibleLoss() logstore.TailLoss {
-	own, storeID := findDescriptor(s.node.LoadTopology(), s.identity.NodeId), s.identity.StoreId
+	own, storeID := s.node.LoadTopology().FindNode(s.identity.NodeId), s.identity.StoreId
 	recorded := own.GetFormerPositions()[storeID]
 	switch {
 	// The disk's own topology does not show its replacement.

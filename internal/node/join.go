@@ -47,7 +47,7 @@ func getJoinIdentity(request *nodev1.JoinRequest) *nodev1.Identity {
 	topology := request.Topology
 	return &nodev1.Identity{
 		ClusterId: topology.GetClusterId(), ClusterName: topology.GetClusterName(),
-		NodeId: request.NodeId, StoreId: findDescriptor(topology, request.NodeId).GetStoreId(),
+		NodeId: request.NodeId, StoreId: topology.FindNode(request.NodeId).GetStoreId(),
 	}
 }
 
@@ -78,7 +78,7 @@ func (n *Node) checkJoin(current *phase, request *nodev1.JoinRequest) (hasJoined
 	case !n.mayJoin(request.Topology):
 		return false, fmt.Errorf("%w: cluster ID %d, but this node has cluster-id %d", consensus.ErrRefused, identity.ClusterId, n.config.ClusterID)
 	// The controller of an earlier release adopts a directory at any location.
-	case findDescriptor(request.Topology, request.NodeId).GetLocation() != *n.location.Load() && !request.AcceptsLocation:
+	case request.Topology.FindNode(request.NodeId).GetLocation() != *n.location.Load() && !request.AcceptsLocation:
 		return false, fmt.Errorf(`%w: the cluster has not recorded the location %s; mount the node's volumes, or run "onelog node replace %d"`,
 			consensus.ErrRefused, *n.location.Load(), request.NodeId)
 	}

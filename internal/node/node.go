@@ -295,7 +295,3 @@ func (n *Node) SetDrain(drainConnections func()) { n.drainConnections = drainCon
 
 // GetService returns the node's control interface.
 func (n *Node) GetService() nodev1.NodeServer { return &service{node: n} }
-
-func findDescriptor(topology *nodev1.Topology, nodeID uint32) *nodev1.NodeDescriptor {
-	return topology.FindNode(nodeID)
-}

@@ -167,7 +167,7 @@ func buildInitialStates(topology *nodev1.Topology, nodeID uint32) (shards []engi
 		membership := &nodev1.Membership{Version: 1, NextReplicaId: uint64(len(placement.NodeIds)) + 1}
 		for index, memberNodeID := range placement.NodeIds {
 			membership.Members = append(membership.Members, &nodev1.Member{
-				ReplicaId: uint64(index) + 1, NodeId: memberNodeID, StoreId: findDescriptor(topology, memberNodeID).GetStoreId(),
+				ReplicaId: uint64(index) + 1, NodeId: memberNodeID, StoreId: topology.FindNode(memberNodeID).GetStoreId(),
 			})
 		}
 		shards = append(shards, engine.EmptyShard{

@@ -194,9 +194,9 @@ func (s *store) openFiles() (err error) {
 	s.transport, err = transport.New(s.ctx, transport.Config{
 		Network: s.config.Network, Clock: s.config.Clock, Logger: s.logger, Log: s.log,
 		ClusterID: s.identity.ClusterId, StoreID: s.identity.StoreId, NodeID: s.identity.NodeId,
-		ResolveAddress: func(nodeID uint32) string { return findDescriptor(s.node.LoadTopology(), nodeID).GetPeerAddress() },
+		ResolveAddress: func(nodeID uint32) string { return s.node.LoadTopology().FindNode(nodeID).GetPeerAddress() },
 		HasStore: func(nodeID uint32, storeID uint64) bool {
-			return findDescriptor(s.node.LoadTopology(), nodeID).HasStore(storeID)
+			return s.node.LoadTopology().FindNode(nodeID).HasStore(storeID)
 		},
 		GetStoredFormatVersion: func() uint32 { return s.node.LoadTopology().GetFormatVersion() },
 		Loops:                  loops,

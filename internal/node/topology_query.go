@@ -116,7 +116,7 @@ func (s *store) listPollTargets() (targets []*nodev1.NodeDescriptor) {
 }
 
 func (s *store) adoptNewerTopology(nodeID uint32) error {
-	if descriptor := findDescriptor(s.node.LoadTopology(), nodeID); descriptor != nil {
+	if descriptor := s.node.LoadTopology().FindNode(nodeID); descriptor != nil {
 		return s.exchangeTopology(descriptor)
 	}
 	return nil

@@ -35,7 +35,8 @@ func (s *Service) SendStoredEntries(request *nodev1.ReplicaRequest, send func(*n
 	// Another replica may replace the log during the read.
 	laterReplicaID, _ := s.config.Log.GetDurableEnd(request.ShardId)
 	if request.ClusterId != s.config.Identity.ClusterId || replicaID != request.ReplicaId || laterReplicaID != request.ReplicaId {
-		return fmt.Errorf("%w: shard %d has no log of replica %d of cluster %016x here", consensus.ErrRefused, request.ShardId, request.ReplicaId, request.ClusterId)
+		return fmt.Errorf("%w: shard %d has no log of replica %d of cluster %016x here",
+			consensus.ErrRefused, request.ShardId, request.ReplicaId, request.ClusterId)
 	} else if err != nil {
 		return err
 	}

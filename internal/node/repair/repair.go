@@ -85,7 +85,9 @@ type Host interface {
 	FindUnloadedReplica(ctx context.Context, shard uint32) (*UnloadedReplica, error)
 	// LoadReplica starts replica from state, which the tables have, and the entries after it. damagedIndex is 0, or
 	// the last index whose record in the log is damaged. It fails if the replica has been replaced.
-	LoadReplica(ctx context.Context, shard uint32, replica *UnloadedReplica, state *nodev1.AppliedState, entries []*raftpb.Entry, damagedIndex uint64) error
+	LoadReplica(
+		ctx context.Context, shard uint32, replica *UnloadedReplica, state *nodev1.AppliedState, entries []*raftpb.Entry, damagedIndex uint64,
+	) error
 	// RunReplacement refuses to run replace beside a snapshot's installation or an erasure.
 	RunReplacement(shard uint32, replace func() error) error
 	// CheckReadError returns err, after it has acted on any damage that err shows.

@@ -33,7 +33,8 @@ func (s *Service) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaR
 			return err
 		}
 		if request.ClusterId != s.config.Identity.ClusterId || replica == nil || stored.ReplicaID != request.ReplicaId {
-			return fmt.Errorf("%w: shard %d has no unloaded replica %d of cluster %016x here", consensus.ErrRefused, shard, request.ReplicaId, request.ClusterId)
+			return fmt.Errorf("%w: shard %d has no unloaded replica %d of cluster %016x here",
+				consensus.ErrRefused, shard, request.ReplicaId, request.ClusterId)
 		}
 		return nil
 	}

@@ -53,7 +53,8 @@ func (t *logTail) startReceiving(state *nodev1.AppliedState) error {
 
 func (t *logTail) reportError(err error) {
 	if err != nil && t.ctx.Err() == nil {
-		t.service.config.Logger.Warn("the log tail of a snapshot is incomplete", "shard", t.source.target.ShardId, "peer_node_id", t.source.member.NodeId, "error", err)
+		t.service.config.Logger.Warn("the log tail of a snapshot is incomplete",
+			"shard", t.source.target.ShardId, "peer_node_id", t.source.member.NodeId, "error", err)
 	}
 }
 

@@ -34,7 +34,9 @@ func (s *Service) RunInSendSlot(ctx context.Context, send func() error) error {
 }
 
 // SendShard streams a snapshot to a command, or returns snapshot.ErrBusy. abort must end ctx.
-func (s *Service) SendShard(ctx context.Context, abort context.CancelCauseFunc, shard uint32, captureState CaptureFunc, send snapshot.SendFunc) error {
+func (s *Service) SendShard(
+	ctx context.Context, abort context.CancelCauseFunc, shard uint32, captureState CaptureFunc, send snapshot.SendFunc,
+) error {
 	// The caller cannot tell a longer wait from a hung node.
 	slotCtx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout/2)
 	defer cancel()

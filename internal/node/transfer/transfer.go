@@ -60,7 +60,9 @@ type Host interface {
 	// LimitSnapshotSize refuses a snapshot for which there is no space, or lets installer do so.
 	LimitSnapshotSize(ctx context.Context, shard uint32, installer *engine.Installer) error
 	// InstallSnapshot replaces the replica with state and the records of installer, if it needs them. advance may be nil.
-	InstallSnapshot(ctx context.Context, target *nodev1.SnapshotTarget, state *nodev1.AppliedState, installer *engine.Installer, advance AdvanceFunc) error
+	InstallSnapshot(
+		ctx context.Context, target *nodev1.SnapshotTarget, state *nodev1.AppliedState, installer *engine.Installer, advance AdvanceFunc,
+	) error
 	// CheckReadError returns err, after it has acted on any damage that err shows.
 	CheckReadError(err error) error
 }
