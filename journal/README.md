@@ -49,6 +49,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | monitoring | [One health model for `status` and the status page](health-model.md) | current |
 | monitoring | [The server's log output](log-output.md) | current |
 | monitoring | [Metrics and the status page](observability.md) | current |
+| node | [The division of `node`](node-packages.md) | current |
 | overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
 | overload | [Overload: bounding the queue by its own speed](overload.md) | current |
 | overload | [Memory and connections of clients](request-memory.md) | current |
@@ -64,6 +65,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A retry that outlasts the retention](retry-deadline.md) | current |
 | retries | [Session responses that do not fit in memory](session-records.md) | current |
 | security | [Roles in certificates, checked at the first node](authorization.md) | current |
+| server | [One request path for four protocols](request-path.md) | current |
 | space | [Reclaiming expired records](expiry.md) | current |
 | space | [Full disks](full-disks.md) | current |
 | storage | [Ingestion against conventional batches, and level sizing](engine-compaction.md) | current |
