@@ -66,6 +66,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [Session responses that do not fit in memory](session-records.md) | current |
 | security | [Roles in certificates, checked at the first node](authorization.md) | current |
 | server | [One request path for four protocols](request-path.md) | current |
+| shard | [Named lookups, task classes, calls between shards, and one replayer](shard-seams.md) | current |
 | space | [Reclaiming expired records](expiry.md) | current |
 | space | [Full disks](full-disks.md) | current |
 | storage | [Ingestion against conventional batches, and level sizing](engine-compaction.md) | current |
