@@ -30,6 +30,10 @@ another report, so the value cannot circulate and grow.
 A report is up to one second per node old. A clock that steps ahead by less than 10 s in that time, which only `accept-clock` does, is not
 covered until the next poll. A starting peer counts with its wall clock, or the first TTLs after every start would last 10 s longer.
 
+Fault seed 51741 then failed with a lease that was 10 s late: a voter with slow workers had a reading of only one of six peers for 0.3 s after a start of all nodes.
+The history checker and `bench` now allow those 10 s for a record whose own expiry time shows them, and for no other. Omitting the 10 s from
+reports was rejected, because a leader that has restarted would then have no bound for such a voter.
+
 ## Tests
 
 `TestTTL_IsNotShortenedByTheStepOfLateVoters` and `TestTTL_StartsAtAClockThatOnlyAnotherVoterMeasures`. Four tests demanded a punctual expiry

@@ -229,6 +229,24 @@ func TestLoad_ChecksExpiryOfTokens(t *testing.T) {
 	}
 }
 
+func TestLoad_ToleratesOnlyTheLaterStartOfATTLWithoutMostClocks(t *testing.T) {
+	for margin, isTolerated := range map[time.Duration]bool{missingClockMargin: true, missingClockMargin / 2: false, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			store, config := newMemoryStore(t), Config{KeyCount: 10, TokenTTL: time.Millisecond, isTimeSimulated: true}
+			store.reportsExpiry = true
+			load := startRequests(t, store, config, 1000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+				if r = r.CloneVT(); r.Operations[0].TtlMs != 0 {
+					r.Operations[0].TtlMs += uint64(margin.Milliseconds())
+				}
+				return s.executeRequest(r)
+			})
+			time.Sleep(margin - time.Second)
+			err := load.Finish(t.Context()).CheckVerified()
+			require.Equal(t, isTolerated, err == nil, "margin %v: %v", margin, err)
+		})
+	}
+}
+
 func TestLoad_ToleratesOnlyTheExpiryDelayThatTheStoreReports(t *testing.T) {
 	const delay = 10 * time.Second
 	for reportedDelay, isVerified := range map[time.Duration]bool{0: false, delay / 2: false, delay: true} {

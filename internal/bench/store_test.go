@@ -27,7 +27,8 @@ type storeFault func(store *memoryStore, request *onelogv1.Request) *onelogv1.Re
 
 // memoryStore is a linearizable store that executes and answers out of order.
 type memoryStore struct {
-	queue chan func()
+	reportsExpiry bool
+	queue         chan func()
 
 	// lock is a channel, so that simulated time advances while a fault sleeps with it held.
 	lock chan struct{}
@@ -120,6 +121,9 @@ func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1
 	result, next := &onelogv1.Result{Version: current.version, Value: current.value}, storedRecord{value: bytes.Clone(operation.Value)}
 	switch operation.Type {
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
+		if s.reportsExpiry {
+			result.ExpiresAtMs = uint64(max(current.expiresAt.UnixMilli(), 0))
+		}
 		return result, true
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 		result.Counter, _ = strconv.ParseInt(string(current.value), 10, 64)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -14,6 +15,8 @@ const (
 	// expiryMargin is the tolerated difference between the store's clock and the
 	// generator's. Closer than that to its expiry, a token may be present or absent.
 	expiryMargin = 2 * time.Second
+	// missingClockMargin is added to a TTL by a leader that lacks most clocks. The token's expiry time shows that.
+	missingClockMargin = clock.MaxDeviationMs * time.Millisecond
 	// maxRepeatCount bounds the authorizations that are sent a second time.
 	maxRepeatCount = 1000
 )
@@ -108,7 +111,7 @@ func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
 	var liveCount, expiredCount, deletedCount atomic.Uint64
 	err := l.runBatch(ctx, "verify tokens", len(tokens), func(index int) batchItem {
 		t := &tokens[index]
-		mustBeAbsent := l.getTime() > t.acknowledged+l.TokenTTL+lateMargin
+		overdueTime := l.getTime() - (t.acknowledged + l.TokenTTL + lateMargin)
 		return l.newCheckedRead(l.dataset.appendTokenKey(newKeyBuffer(), t.rank, t.stamp), func(actual *onelogv1.Result) error {
 			if t.version == 0 {
 				deletedCount.Add(1)
@@ -118,7 +121,11 @@ func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
 				expiredCount.Add(1)
 				return nil
 			}
-			if mustBeAbsent {
+			var allowedTime time.Duration
+			if int64(actual.ExpiresAtMs) >= l.origin.Add(t.sent+l.TokenTTL+missingClockMargin-expiryMargin).UnixMilli() {
+				allowedTime = missingClockMargin
+			}
+			if overdueTime > allowedTime {
 				return fmt.Errorf("present %s after its write, expected expiry after %s", (l.getTime() - t.acknowledged).Round(time.Millisecond), l.TokenTTL)
 			}
 			liveCount.Add(1)

@@ -33,6 +33,8 @@ type Call struct {
 	WorkerIndex int
 	Request     *onelogv1.Request
 	Attempts    []Attempt
+	// StartUnixMilli is the wall clock before the first attempt.
+	StartUnixMilli int64
 	// IsFinalRead marks a read that started after every write had returned.
 	IsFinalRead bool
 }

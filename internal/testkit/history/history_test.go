@@ -28,6 +28,8 @@ const (
 	readsOldState       defect = "serves linearizable reads from an old state"
 	restartsVersions    defect = "restarts versions after a delete"
 	expiresEarly        defect = "expires records early"
+	expiresLate         defect = "expires records 3 s late"
+	lacksClocks         defect = "starts TTLs 10 s later, as documented"
 	neverExpires        defect = "never expires records"
 	refusesValidRequest defect = "refuses valid requests"
 )
@@ -117,7 +119,7 @@ func (s *memoryStore) executeRequest(request *onelogv1.Request, records map[stri
 			next.Version = current.Version + 1
 		}
 		if operation.TtlMs != 0 {
-			next.ExpiresAtMs = now + operation.TtlMs
+			next.ExpiresAtMs = now + operation.TtlMs + map[defect]uint64{expiresLate: 3000, lacksClocks: 10_000}[s.defect]
 		}
 		if operation.TtlMs != 0 && s.defect == expiresEarly {
 			next.ExpiresAtMs = now
@@ -166,6 +168,12 @@ func TestCheck_AcceptsCorrectStoreWithUnknownOutcomes(t *testing.T) {
 	}
 }
 
+func TestCheck_AcceptsTheLaterStartOfATTLWithoutMostClocks(t *testing.T) {
+	report, err := Check(recordHistory(t, lacksClocks), CheckOptions{})
+	require.NoError(t, err)
+	require.Zero(t, report.ViolationCount, report.String())
+}
+
 func TestCheck_DetectsEachDefect(t *testing.T) {
 	for storeDefect, expectedChecks := range map[defect][]string{
 		losesWrites:         {CheckLinearizable, CheckExactlyOnce, CheckSerializable, CheckConservation},
@@ -174,6 +182,7 @@ func TestCheck_DetectsEachDefect(t *testing.T) {
 		readsOldState:       {CheckLinearizable, CheckSerializable},
 		restartsVersions:    {CheckLinearizable, CheckVersions, CheckSerializable},
 		expiresEarly:        {CheckExpiry},
+		expiresLate:         {CheckExpiry},
 		neverExpires:        {CheckExpiry},
 		refusesValidRequest: {CheckErrors},
 	} {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -136,6 +137,17 @@ func checkVersions(calls History, result *CheckResult) {
 	}
 }
 
+const missingClockMargin = clock.MaxDeviationMs * time.Millisecond
+
+// hasExpiryFrom reports whether a result has an expiry time of at least minUnixMilli. Only the lease of a partition key has one.
+func hasExpiryFrom(calls History, minUnixMilli int64) bool {
+	return slices.ContainsFunc(calls, func(call *Call) bool {
+		return slices.ContainsFunc(call.Summarize().Response.GetResults(), func(result *onelogv1.Result) bool {
+			return int64(result.ExpiresAtMs) >= minUnixMilli
+		})
+	})
+}
+
 // checkExpiry verifies that the lease is present from its write to its expiry,
 // and absent afterwards, and that it never reappears.
 func (c *checker) checkExpiry(calls History, result *CheckResult) {
@@ -145,6 +157,10 @@ func (c *checker) checkExpiry(calls History, result *CheckResult) {
 	}
 	write, ttl := calls[writeIndex].Summarize(), time.Duration(calls[writeIndex].Request.Operations[0].TtlMs)*time.Millisecond
 	presentUntil, absentFrom := write.CallTime+ttl-c.options.ClockTolerance, write.ReturnTime+ttl+c.options.ClockTolerance
+	// A leader that lacks most clocks starts the TTL later by missingClockMargin, and the record's expiry time shows that.
+	if hasExpiryFrom(calls, calls[writeIndex].StartUnixMilli+(ttl+missingClockMargin-c.options.ClockTolerance).Milliseconds()) {
+		absentFrom += missingClockMargin
+	}
 	for _, call := range calls {
 		read := call.Summarize()
 		if read.CallTime < write.ReturnTime || getConsistency(call.Request) == onelogv1.Consistency_CONSISTENCY_STALE {

@@ -264,7 +264,7 @@ func (g *group) generateRequest(random *rand.Rand, maxValueSize int) (*partition
 }
 
 func (w *worker) addCall(request *onelogv1.Request) *Call {
-	call := &Call{WorkerIndex: w.index, Request: request}
+	call := &Call{WorkerIndex: w.index, Request: request, StartUnixMilli: time.Now().UnixMilli()}
 	w.calls = append(w.calls, call)
 	return call
 }
