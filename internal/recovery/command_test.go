@@ -159,11 +159,15 @@ func TestBackup_FromSurvivorsTakesALostShardFromAnotherBackupOrEmpty(t *testing.
 	load := c.StartLoad()
 	load.Stop()
 	c.RequireSuccess("backup", earlier)
+	shards := c.WaitHealthy().Shards
+	lostShard := shards[1+slices.IndexFunc(shards[1:], func(shard cluster.ShardStatus) bool { return shard.Voters[0] == 3 })]
 	replaceMachines(t, c, 3)
 	c.RequireFailure("never changes its members", "recover", "--backup", earlier, "--accept-data-loss")
 	c.RequireFailure("--backup needs --from-survivors", "backup", merged, "--backup", earlier)
 	c.RequireFailure("no intact replica and no backup", "backup", "--from-survivors", merged)
-	require.Contains(t, c.RequireSuccess("backup", "--from-survivors", merged, "--backup", earlier), "1 shards had no leader")
+	// A shard that is electing a leader is listed too.
+	summary := clustertest.DecodeJSON[map[string]any](t, c.RequireSuccess("backup", "--from-survivors", merged, "--backup", earlier, "--json"))
+	require.Contains(t, summary["incomplete_shards"], float64(lostShard.ID))
 	c.RequireSuccess("backup", "--from-survivors", partial, "--recreate-empty")
 
 	restored := c.StartEmptyNodes(1)
