@@ -147,16 +147,22 @@ func TestDivergence_StopsTheShardUntilOneHistoryIsErased(t *testing.T) {
 	})
 }
 
-// The copies have the original's topology. One set advertises its own addresses, and one the original's.
 // The node runs on another machine, and its old directory then returns to the first, whose marker matches it.
 func TestOldDisk_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
+	// Peers also persist their sightings periodically, which at some downtimes hides a missing write at the first frame.
+	for _, downtime := range []time.Duration{time.Second, 1100 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(downtime.String(), func(t *testing.T) { runReturnToEarlierMachine(t, downtime) })
+	}
+}
+
+func runReturnToEarlierMachine(t *testing.T, downtime time.Duration) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		key, moved := s.getKey(testedShard, "key"), s.nodes[2]
 		s.stopWorkload()
 		s.applyRequest(newIncrement(key))
 		time.Sleep(time.Second)
 		moved.crashProcess(simdisk.ProcessCrash)
-		time.Sleep(time.Second)
+		time.Sleep(downtime)
 		backup, firstMarker, secondMarker := moved.getDisk().Clone(), moved.marker.Clone(), new(marker.Marker)
 		moved.marker = secondMarker
 		moved.startProcess()
@@ -180,6 +186,7 @@ func TestOldDisk_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
 	})
 }
 
+// The copies have the original's topology. One set advertises its own addresses, and one the original's.
 func TestCopiedDisks_HaveNoEffectOnTheOriginalCluster(t *testing.T) {
 	for name, keepsAddresses := range map[string]bool{"other_addresses": false, "cloned_configuration": true} {
 		t.Run(name, func(t *testing.T) {
