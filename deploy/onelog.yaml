@@ -1,5 +1,5 @@
 # /etc/onelog/onelog.yaml: the settings of one node. The keys are the flags of
-# "onelog server"; docs/configuration.md lists them all.
+# "onelog server"; docs/reference/settings.md lists them all.
 
 data-dir: /var/lib/onelog
 cluster-name: production

@@ -19,7 +19,7 @@ Without a marker only its own voters count, as before. So every activation by ha
 
 ## Cost
 
-With no running voter of release 1.0.0, format version 1 has the [waits](outdated-marker.md#cost) of the later versions. With one, the [limit](../docs/guarantees.md) is unchanged.
+With no running voter of release 1.0.0, format version 1 has the [waits](outdated-marker.md#cost) of the later versions. With one, the [limit](../docs/concepts/guarantees.md) is unchanged.
 
 ## Tests
 

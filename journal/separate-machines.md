@@ -302,7 +302,7 @@ Two runs of 145 and 120 s with ten clients. The second also ran `onelog chaos --
 
 Only the power losses caused errors in `bench`, and none of those had an unknown outcome. The p99 was normal about 33 and 20 s after them. The final checks read 3.5 and 3.0 million balances and 2.4 and 2.1 million holds, and passed. After each run, `onelog verify` found all 1,501 shards consistent. The history has 112,586 operations, with 73,815 acknowledged writes and 38 unknown ones, and no violation.
 
-| [Promise](../docs/guarantees.md) | Evidence from these runs |
+| [Promise](../docs/concepts/guarantees.md) | Evidence from these runs |
 |---|---|
 | 1. An acknowledged write is durable | Held: the final checks, and 735,461 checks of `replicas_see_acknowledged` |
 | 2. Operations are linearizable and take effect exactly once | Held: 104,987 operations checked for linearizability, and 15,454 retries returned their first result |

@@ -27,7 +27,7 @@ const (
 
 const maxExampleCount = 5
 
-// promises assigns the checks to the promises of docs/guarantees.md.
+// promises assigns the checks to the promises of docs/concepts/guarantees.md.
 var promises = []struct {
 	title      string
 	checkNames []string

@@ -15,7 +15,7 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-// stopAnHourAgo stops the nodes, and lowers their stored times, whose format is in docs/formats.md.
+// stopAnHourAgo stops the nodes, and lowers their stored times, whose format is in docs/internals/formats.md.
 func stopAnHourAgo(t *testing.T, nodes *devcluster.Cluster) {
 	require.NoError(t, nodes.Stop())
 	for _, node := range nodes.GetNodes() {

@@ -12,7 +12,7 @@ import (
 
 func TestRefusalReasons_AreDocumentedWithTheirCode(t *testing.T) {
 	require.Len(t, onelogv1.RefusalReason_name, int(ReasonCount))
-	manual, err := os.ReadFile("../../docs/api.md")
+	manual, err := os.ReadFile("../../docs/reference/errors.md")
 	require.NoError(t, err)
 	for reason := onelogv1.RefusalReason(1); reason < ReasonCount; reason++ {
 		failure := NewRefusalError(reason, "message")

@@ -16,7 +16,7 @@ import (
 )
 
 // The framed protocol carries the messages of KV.Stream on the client address, without
-// HTTP/2, so that a node's event loop can serve it. docs/formats.md describes it.
+// HTTP/2, so that a node's event loop can serve it. docs/reference/framed-protocol.md describes it.
 const (
 	// FramedMagic starts a connection. No HTTP/2 connection starts with its first byte.
 	FramedMagic   = "\x89ONELOG"

@@ -20,7 +20,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// These tests spell out the bytes of docs/formats.md, as a client in another language would.
+// These tests spell out the bytes of docs/reference/framed-protocol.md, as a client in another language would.
 const (
 	preamble   = "\x89ONELOG\x01" + "\x07\x00\x00\x00\x00\x00\x00\x00" + "\x00\x00"
 	pingFrame  = "\x00\x00\x00\x00"

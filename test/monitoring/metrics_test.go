@@ -79,11 +79,16 @@ func TestAlertRulesAndManual_NameOnlyExistingSeries(t *testing.T) {
 	for name := range sumMetrics(t, loadConfig("reader"), nodes.GetNodes()[0]) {
 		series = append(series, name)
 	}
-	for _, path := range []string{"../../deploy/alerts.yml", "../../docs/monitoring.md"} {
+	pages, err := filepath.Glob("../../docs/*/*.md")
+	require.NoError(t, err)
+	requiredPaths := []string{"../../deploy/alerts.yml", "../../docs/reference/metrics.md"}
+	for _, path := range append(pages, requiredPaths...) {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		selectors := selectorPattern.FindAllStringSubmatch(string(content), -1)
-		require.NotEmpty(t, selectors, path)
+		if slices.Contains(requiredPaths, path) {
+			require.NotEmpty(t, selectors, path)
+		}
 		for _, selector := range selectors {
 			matching := slices.DeleteFunc(slices.Clone(series), func(candidate string) bool {
 				name, _, _ := strings.Cut(candidate, "{")

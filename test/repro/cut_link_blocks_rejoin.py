@@ -1,4 +1,4 @@
-"""Promise (docs/guarantees.md, 5): a replica that reaches a majority rejoins within 30 s.
+"""Promise (docs/concepts/guarantees.md, 5): a replica that reaches a majority rejoins within 30 s.
 
 Five nodes, five replicas. All packets between the leader of a data shard and one follower are dropped, and that follower restarts.
 It reaches the three other nodes. --control cuts its link to another follower instead. Needs root: see leads_network.py.

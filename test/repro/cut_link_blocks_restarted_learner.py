@@ -1,4 +1,4 @@
-"""Promise (docs/operations.md, Change the fleet): the replicas of a drained node are replaced.
+"""Promise (docs/operate/fleet.md): the replicas of a drained node are replaced.
 
 Four nodes with three replicas restart. One voter of a shard stops and is drained, and the link from another one to the fourth node is cut.
 --control cuts no link. Needs root: see leads_network.py.

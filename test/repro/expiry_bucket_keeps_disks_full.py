@@ -1,4 +1,4 @@
-"""Promise (docs/operations.md, Full disks): writes resume by themselves once the records have expired.
+"""Promise (docs/runbooks/disk-nearly-full.md): writes resume by themselves once the records have expired.
 
 Records with a TTL of about a day fill three disks, and expire at the start of a bucket of the expiry histogram.
 Cluster time then steps to a minute after their expiry. --control steps it past the end of the bucket. The nodes are fault nodes.

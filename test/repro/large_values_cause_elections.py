@@ -1,4 +1,4 @@
-"""Promise (docs/failures.md, Overload): an overload causes no election.
+"""Promise (docs/reference/failures.md, Overload): an overload causes no election.
 
 Five nodes and 64 clients share two cores. The clients offer 4,000 writes of 100 KiB per second for at most 20 s.
 Expected: no election. --control offers 20 per second.

@@ -1,4 +1,4 @@
-"""Promise: a shard serves while a majority of its voters runs (README, known issues; journal/missed-removal.md).
+"""Promise: a shard serves while a majority of its voters runs (docs/reference/known-issues.md; journal/missed-removal.md).
 
 Five nodes. One follower is down while another is rebuilt on an empty disk. The two remaining followers are killed as soon as the leader
 has promoted the rebuilt replica, and the first one restarts. Expected: the three running voters answer a read.

@@ -1,5 +1,5 @@
 // Package logstore persists the Raft entries and hard states of every local
-// shard in one ring of segment files. docs/log-format.md describes the files.
+// shard in one ring of segment files. docs/internals/log-format.md describes the files.
 //
 // The writer turns all pending submissions into one frame, with one write and one
 // sync. An event loop runs it if it can, and otherwise a goroutine. The maintainer goroutine does all other writes: it seals

@@ -19,7 +19,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// These tests run at the bounds of the fault model in docs/guarantees.md.
+// These tests run at the bounds of the fault model in docs/concepts/guarantees.md.
 
 // The disk equals one that has lost power before the write, and no marker contradicts it.
 func TestErasedLastFrame_OfOneHolderLosesNoWrite(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// strictSegmentSize leaves a reserve that holds whatever a node cannot refuse: see docs/log-format.md.
+// strictSegmentSize leaves a reserve that holds whatever a node cannot refuse: see docs/internals/log-format.md.
 const strictSegmentSize = 2 << 20
 
 // checkLogBudgets is for entries that are much smaller than a segment.

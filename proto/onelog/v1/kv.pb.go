@@ -333,7 +333,7 @@ func (ErrorCode) EnumDescriptor() ([]byte, []int) {
 	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
 }
 
-// RefusalReason is the cause of an overloaded or unavailable error. docs/api.md describes
+// RefusalReason is the cause of an overloaded or unavailable error. docs/reference/errors.md describes
 // the values. Later releases may add more, so decide on a retry by the code.
 type RefusalReason int32
 
@@ -2218,7 +2218,7 @@ type Routing struct {
 	// Request.retry_deadline_ms on this one.
 	Tentative   bool   `protobuf:"varint,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	ClusterName string `protobuf:"bytes,7,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
-	// Every node serves the framed protocol of docs/formats.md on its client address.
+	// Every node serves the framed protocol of docs/reference/framed-protocol.md on its client address.
 	ServesFramedProtocol bool `protobuf:"varint,8,opt,name=serves_framed_protocol,json=servesFramedProtocol,proto3" json:"serves_framed_protocol,omitempty"`
 	// Every node evaluates Request.import_position.
 	TracksImports bool `protobuf:"varint,9,opt,name=tracks_imports,json=tracksImports,proto3" json:"tracks_imports,omitempty"`
