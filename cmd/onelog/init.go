@@ -26,7 +26,7 @@ An interrupted init can be repeated with the same arguments.`,
 	var options cluster.InitOptions
 	set := command.Flags()
 	set.IntVar(&options.ShardCount, "shards", 64, "number of data shards; fixed for the life of the cluster")
-	set.IntVar(&options.ReplicaCount, "replicas", 5, "replicas per shard")
+	set.IntVar(&options.ReplicaCount, "replicas", 5, "replicas per shard; with fewer than 3, the cluster never changes its members")
 	set.IntVar(&options.Scatter, "scatter", 1, "independent groupings of the nodes; more give a node more peers")
 	set.BoolVar(&options.RandomPlacement, "random-placement", false, "regroup the nodes for every few shards: the widest scatter")
 	command.RunE = func(command *cobra.Command, addresses []string) (err error) {

@@ -21,7 +21,7 @@ After an interruption, the same command resumes.`,
 	}
 	flags := addAdminFlags(command, transferTimeout)
 	options := backup.RestoreOptions{OnVerify: newShardProgress(command, "verified"), OnInstall: newShardProgress(command, "restored")}
-	command.Flags().IntVar(&options.Cluster.ReplicaCount, "replicas", 0, "replicas per shard; 0 means as in the backup")
+	command.Flags().IntVar(&options.Cluster.ReplicaCount, "replicas", 0, "replicas per shard; 0 means as in the backup; with fewer than 3, the cluster never changes its members")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		tolerateOutputErrors(command)
 		if options.Cluster.Addresses, options.Cluster.Dial, err = getNewNodes(command, flags, arguments[1:]); err != nil {
