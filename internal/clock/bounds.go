@@ -33,10 +33,10 @@ type Readings struct {
 	Offset int64
 	// Latest is the latest clock to which a majority of this node's peers can step its steady clock.
 	Latest int64
-	// AwaitsAcceptance is set while cluster time continues from a StoredTime, and no wall clock has agreed with it.
+	// AwaitsAcceptance is set while cluster time continues from a StoredTime, until most wall clocks agree with it.
 	AwaitsAcceptance bool
 
-	steady, wall int64
+	steady, awaitedWall int64
 	// reference is the later of the steady clock and a wall clock that agrees with it.
 	reference int64
 	peers     []Reading
@@ -98,7 +98,7 @@ func (r *Readings) GetBounds(ownID uint32, voters []Voter) Bounds {
 func (r *Readings) getLatestOffset(voters []Voter) int64 {
 	latest := r.Latest
 	if r.AwaitsAcceptance {
-		latest = max(latest, r.wall)
+		latest = max(latest, r.awaitedWall)
 	}
 	for _, peer := range r.peers {
 		if IsAgreement(peer.MinOffset, r.Offset) && slices.Contains(voters, Voter{NodeID: peer.NodeID, StoreID: peer.StoreID}) {

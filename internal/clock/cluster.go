@@ -73,7 +73,7 @@ type Cluster struct {
 	excessLeadCount int
 	// The maps have fields of each node's last Report.
 	reportedOffsets, reportedLatest, reportedWalls map[uint32]int64
-	// isConfirmed is set once a wall clock has agreed with cluster time since the last start of all nodes.
+	// isConfirmed is set once most wall clocks have agreed with cluster time since the last start of all nodes.
 	isConfirmed bool
 	stored      storedTimeState
 	store       SteadyStore
@@ -164,14 +164,14 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		c.readings.Store(nil)
 		return
 	}
-	c.confirmClusterTime(median, samples.Wall)
 	c.readings.Store(c.buildReadings(median, steady, samples))
 }
 
 func (c *Cluster) buildReadings(median, steady int64, samples Samples) *Readings {
+	awaitedWall := c.confirmClusterTime(median, samples)
 	readings := &Readings{
 		Offset: median, Latest: samples.findLatestClock(median, steady), AwaitsAcceptance: !c.isConfirmed,
-		steady: steady, reference: steady, wall: samples.Wall, peers: samples.Readings,
+		steady: steady, reference: steady, awaitedWall: awaitedWall, peers: samples.Readings,
 	}
 	if IsAgreement(steady, samples.Wall) {
 		readings.reference = max(steady, samples.Wall)

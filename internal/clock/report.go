@@ -1,5 +1,10 @@
 package clock
 
+import (
+	"maps"
+	"slices"
+)
+
 // Report has the clocks in another node's status, as offsets from this node's monotonic time. Delay only lowers them.
 type Report struct {
 	Wall int64
@@ -27,13 +32,21 @@ func (c *Cluster) RecordReport(nodeID uint32, report Report) {
 	}
 }
 
-// confirmClusterTime sets isConfirmed if the wall clock of any node agrees with cluster time.
-func (c *Cluster) confirmClusterTime(offset, ownWall int64) {
+// confirmClusterTime sets isConfirmed if most wall clocks agree with cluster time. One does not suffice: a machine without
+// a hardware clock boots with the time of its stop, which is the stored time. Otherwise it returns the wall clock that
+// AcceptWallClock may step to: the upper median, or the node's own if that is later.
+func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall int64) {
 	if c.isConfirmed {
-		return
+		return offset
 	}
-	c.isConfirmed = IsAgreement(ownWall, offset)
-	for _, wall := range c.reportedWalls {
-		c.isConfirmed = c.isConfirmed || IsAgreement(wall, offset)
+	walls, agreeingCount := append(slices.Collect(maps.Values(c.reportedWalls)), samples.Wall), 0
+	for _, wall := range walls {
+		if IsAgreement(wall, offset) {
+			agreeingCount++
+		}
 	}
+	// A connected peer that has not reported yet counts as one that disagrees.
+	c.isConfirmed = 2*agreeingCount > max(len(walls), 1+len(samples.PeerSteady)+len(samples.PeerWall))
+	slices.Sort(walls)
+	return max(walls[len(walls)/2], samples.Wall)
 }

@@ -60,7 +60,7 @@ func TestAwaitsAcceptance_EndsOnceAnotherNodeConfirmsClusterTime(t *testing.T) {
 	}{
 		"it waits too":            {Report{Wall: hourMs, HasClusterTime: true, AwaitsAcceptance: true}, true},
 		"it has no cluster time":  {Report{Wall: hourMs}, true},
-		"its wall clock agrees":   {Report{}, false},
+		"only its clock agrees":   {Report{}, true},
 		"it ignores a wall clock": {Report{Wall: hourMs, HasClusterTime: true}, false},
 	} {
 		c := NewCluster()
@@ -69,4 +69,21 @@ func TestAwaitsAcceptance_EndsOnceAnotherNodeConfirmsClusterTime(t *testing.T) {
 		require.Equal(t, test.expected, c.GetReadings().AwaitsAcceptance, name)
 		require.Equal(t, test.expected, c.GetReadings().GetBounds(1, voters[:2]).TTLStart > hourMs, name)
 	}
+}
+
+func TestAwaitsAcceptance_OutlastsAMinorityOfAgreeingWallClocks(t *testing.T) {
+	c := NewCluster()
+	samples := Samples{PeerSteady: []int64{0, 0}, Readings: []Reading{{NodeID: 2}, {NodeID: 3}}, NodeCount: 3, IsComplete: true}
+	c.UpdateOffsets(samples)
+	require.True(t, c.GetReadings().AwaitsAcceptance, "before the peers' reports")
+
+	c.RecordReport(2, Report{Wall: hourMs})
+	c.RecordReport(3, Report{Wall: hourMs})
+	c.UpdateOffsets(samples)
+	require.True(t, c.GetReadings().AwaitsAcceptance)
+	require.Greater(t, c.GetReadings().GetBounds(1, voters[:3]).TTLStart, int64(hourMs))
+
+	c.RecordReport(2, Report{})
+	c.UpdateOffsets(samples)
+	require.False(t, c.GetReadings().AwaitsAcceptance)
 }

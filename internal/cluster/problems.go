@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,13 +51,14 @@ func (s *Status) listProblems() []Problem {
 }
 
 func (s *Status) listClockProblems() []Problem {
-	index := slices.IndexFunc(s.Nodes, func(node NodeStatus) bool { return node.AwaitsAcceptClock })
-	if index < 0 {
+	waiting := slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool { return !node.AwaitsAcceptClock })
+	if len(waiting) == 0 {
 		return nil
 	}
+	slices.SortFunc(waiting, func(a, b NodeStatus) int { return cmp.Compare(a.WallClockAheadMs, b.WallClockAheadMs) })
 	return []Problem{{Severity: SeverityWarning, Summary: "cluster time awaits accept-clock",
 		Details: []string{fmt.Sprintf("Cluster time has continued from before the stop of all nodes, and the wall clocks differ from it by %s",
-			s.Nodes[index].getWallClockAhead())},
+			waiting[len(waiting)/2].getWallClockAhead())},
 		Advice: `If the wall clocks are right, run "onelog accept-clock". Otherwise correct them first. Until then, records can expire late.`}}
 }
 

@@ -108,7 +108,7 @@ type NodeStatus struct {
 	RepairingCount int `json:"repairing_count"`
 	// WallClockAheadMs is the node's wall clock minus cluster time.
 	WallClockAheadMs int64 `json:"wall_clock_ahead_ms"`
-	// AwaitsAcceptClock is set while cluster time continues from before a stop of all nodes, and no wall clock agrees with it.
+	// AwaitsAcceptClock is set while cluster time continues from before a stop of all nodes, until most wall clocks agree with it.
 	AwaitsAcceptClock bool `json:"awaits_accept_clock,omitempty"`
 	// LacksClusterTime is set while the node's replicas refuse requests for that reason.
 	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`

@@ -70,7 +70,7 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 	s.sendGauge("node_slow", "1 if the node is much slower than its peers, and therefore yields its leaderships.", countIf(status.SlowReason != ""))
 	clockAheadMs := status.GetWallClockAheadMs()
 	s.sendGauge("wall_clock_deviation_seconds", "Absolute difference between the wall clock and cluster time.", uint64(max(clockAheadMs, -clockAheadMs))/1000)
-	s.sendGauge("awaits_accept_clock", "1 while cluster time continues from before a stop of all nodes, and no wall clock agrees with it.",
+	s.sendGauge("awaits_accept_clock", "1 while cluster time continues from before a stop of all nodes, until most wall clocks agree with it.",
 		countIf(status.AwaitsAcceptClock))
 	s.sendGauge("topology_version", "Version of the node's copy of the topology.", status.TopologyVersion)
 	s.sendGauge("log_size_bytes", "Size of the log.", status.LogBytes)

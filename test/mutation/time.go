@@ -88,13 +88,23 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "ttl_ignores_unaccepted_wall_clock",
-		replacements: []replacement{{"internal/clock/bounds.go", "latest = max(latest, r.wall)", ""}},
+		replacements: []replacement{{"internal/clock/bounds.go", "latest = max(latest, r.awaitedWall)", ""}},
 		tests:        []testName{nameSimulationTest("TestStoredTime_ServesExactlyOnceAndShortensNoTTLAfterALongOutage")},
 	},
 	{
 		name:         "start_goes_behind_stored_time",
 		replacements: []replacement{{"internal/clock/stored.go", "wall < t.Offset ||", ""}},
 		tests:        []testName{nameSimulationTest("TestStoredTime_LetsNoHeldCallApplyAgainAfterAStartWithEarlierClocks")},
+	},
+	{
+		name:         "one_wall_clock_confirms_stored_time",
+		replacements: []replacement{{"internal/clock/report.go", "2*agreeingCount >", "agreeingCount > 0 || 0 >"}},
+		tests:        []testName{nameSimulationTest("TestStoredTime_ShortensNoTTLBesideLateWallClocks")},
+	},
+	{
+		name:         "ttl_starts_at_late_wall_clock_of_leader",
+		replacements: []replacement{{"internal/clock/report.go", "max(walls[len(walls)/2], samples.Wall)", "samples.Wall"}},
+		tests:        []testName{{"internal/clock", "TestAwaitsAcceptance_OutlastsAMinorityOfAgreeingWallClocks"}},
 	},
 	{
 		name:         "start_believes_any_later_wall_clock",

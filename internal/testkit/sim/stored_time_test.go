@@ -53,7 +53,8 @@ func TestStoredTime_LimitsTheWallClocksOfAStartOfAllNodes(t *testing.T) {
 				} else {
 					s.requireClusterTime(0, true)
 					setClocks(0, s.nodes...)
-					time.Sleep(time.Second)
+					// A node polls one other per second, and needs most of their wall clocks.
+					time.Sleep(time.Duration(len(s.nodes)/2+1) * time.Second)
 					s.requireClusterTime(0, false)
 				}
 				s.requireExactTTL()
@@ -91,6 +92,21 @@ func TestStoredTime_ServesExactlyOnceAndShortensNoTTLAfterALongOutage(t *testing
 		require.Empty(s.t, s.readValue(earlierKey))
 		requireReplay()
 		require.Zero(s.t, s.incrementThroughEveryInterface(time.Hour))
+	})
+}
+
+// A machine without a hardware clock boots with the time of its stop, which agrees with the stored time.
+func TestStoredTime_ShortensNoTTLBesideLateWallClocks(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		const outage = time.Hour
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		setClocks(outage, s.nodes[2:]...)
+		s.startNodes()
+		s.waitUntilHealthy()
+		s.requireClusterTime(0, true)
+		require.Regexp(t, `differ from it by (59m|1h0m)`, s.requireClusterStatus().Health.Problems[0].Details[0])
+		s.requireFullTTL(func() { s.acceptClocks(outage) })
+		s.requireClusterTime(outage, false)
 	})
 }
 
