@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws write p99 against throughput: bench/plot/draw_latency.py < bench/plot/latency.csv > docs/reference/latency.svg"""
+"""Draws write p99 against throughput: bench/plot/draw_latency.py < bench/plot/latency.csv > bench/plot/latency.svg"""
 import csv
 import math
 import sys

@@ -115,3 +115,23 @@ func TestSources_NameOnlyExistingPages(t *testing.T) {
 		}
 	}
 }
+
+func TestPages_AreReachableFromTheREADME(t *testing.T) {
+	reached := []string{"README.md"}
+	for index := 0; index < len(reached); index++ {
+		for _, target := range listLinks(t, repository, reached[index]) {
+			if strings.HasPrefix(target.file, "docs/") && path.Ext(target.file) == ".md" && !slices.Contains(reached, target.file) {
+				reached = append(reached, target.file)
+			}
+		}
+	}
+	assert.ElementsMatch(t, listPages(t, "README.md", "docs"), reached)
+}
+
+func TestUserPages_DoNotLinkIntoTheJournal(t *testing.T) {
+	for _, page := range listPages(t, "README.md", "docs", "examples") {
+		for _, target := range listLinks(t, repository, page) {
+			assert.True(t, strings.HasPrefix(page, "docs/internals/") || !strings.HasPrefix(target.file, "journal"), "%s links to %s", page, target.file)
+		}
+	}
+}
