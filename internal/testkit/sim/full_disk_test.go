@@ -40,7 +40,11 @@ func (s *simulation) deleteFiller(index int) {
 
 // writeFillers writes 800 KiB/s until it has written limitBytes or a shard is full, and returns the count.
 func (s *simulation) writeFillers(limitBytes int, ttl time.Duration) (count int) {
-	for ; count*fillerSize < limitBytes; count++ {
+	return s.writeFillersFrom(0, limitBytes, ttl)
+}
+
+func (s *simulation) writeFillersFrom(firstIndex, limitBytes int, ttl time.Duration) (count int) {
+	for count = firstIndex; count*fillerSize < limitBytes; count++ {
 		response := s.sendThroughClient(newFiller(count, ttl), recoveryTimeout)
 		if response.Error.GetReason() == request.ReasonDiskFull {
 			require.Equal(s.t, request.NotApplied, response.Outcome)

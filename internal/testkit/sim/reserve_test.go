@@ -43,14 +43,21 @@ func TestFullDisks_KeepTheReserveFromNewReplicas(t *testing.T) {
 			machine.getDisk().SetCapacity(smallDiskSize)
 		}
 		count := s.writeFillers(2*smallDiskSize, 0)
+		// A refusal can come while a rewrite holds space, so the writes continue once that has ended.
+		for range 3 {
+			time.Sleep(5 * time.Second)
+			count = s.writeFillersFrom(count, 2*smallDiskSize, 0)
+		}
 		s.nodes[3].stopProcess()
 		time.Sleep(30 * time.Second)
 		// Rewrites and refused replicas take the reserve for a moment, so the samples cover a retry period of 10 s.
 		const sampleCount = 100
 		lowCounts := map[string]int{}
+		// The largest shard exceeds the mean, and a flush needs space beside its rewrite.
+		minFreeBytes := int64(count*fillerSize/options.shardCount) * 7 / 5
 		for range sampleCount {
 			for _, machine := range s.nodes[:3] {
-				if smallDiskSize-machine.getDisk().GetUsedBytes() <= int64(count*fillerSize/options.shardCount) {
+				if smallDiskSize-machine.getDisk().GetUsedBytes() <= minFreeBytes {
 					lowCounts[machine.host]++
 				}
 			}

@@ -114,10 +114,11 @@ func TestRebuild_KeepsTheSubdirectoryOfAnotherCluster(t *testing.T) {
 					require.NoError(s.t, fs.RemoveAll(dataDirectory))
 					machine.startProcess()
 					s.waitUntil(recoveryTimeout, "an empty node", func() error {
-						if status, _ := machine.getStatus(); status.GetState() != nodev1.NodeStatus_STATE_EMPTY {
-							return fmt.Errorf("the state is %s", status.GetState())
+						status, err := machine.getStatus()
+						if err == nil && status.State != nodev1.NodeStatus_STATE_EMPTY {
+							return fmt.Errorf("the state is %s", status.State)
 						}
-						return nil
+						return err
 					})
 				}
 				require.NoError(s.t, disk.MakeDirectory(fs, path))
