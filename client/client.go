@@ -17,6 +17,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/discovery"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -93,20 +94,28 @@ func (c *Client) Close() error {
 // that nodes refuse for overload is retried at most 5 times, and only while such
 // retries stay under 10% of the client's successful requests. Each attempt carries
 // ctx's deadline, after which a node no longer starts it.
-func (c *Client) Do(ctx context.Context, request *onelogv1.Request) *onelogv1.Response {
-	return c.router.Do(ctx, request)
+func (c *Client) Do(ctx context.Context, message *onelogv1.Request) *onelogv1.Response {
+	response := c.router.Do(ctx, message)
+	if request.IsRanged(message.GetScan()) {
+		return request.RequireRange(response)
+	}
+	return response
 }
 
 // Submit is the asynchronous form of Do. It never blocks, and neither keeps nor
-// modifies request, which the caller may reuse at once.
+// modifies message, which the caller may reuse at once.
 //
 // done is called exactly once and must not block. It may call Submit. It runs
 // before Submit returns if the request is invalid, ctx has ended or the client
 // is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms, or
 // about 400 ms behind many older requests of the same shard, and up to 8 times
 // later while most requests are slow or the process is short of CPU.
-func (c *Client) Submit(ctx context.Context, request *onelogv1.Request, done func(*onelogv1.Response)) {
-	c.router.Submit(ctx, request, done)
+func (c *Client) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	if request.IsRanged(message.GetScan()) {
+		c.router.Submit(ctx, message, func(response *onelogv1.Response) { done(request.RequireRange(response)) })
+		return
+	}
+	c.router.Submit(ctx, message, done)
 }
 
 // GetStats returns the client's counters.

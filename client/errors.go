@@ -31,6 +31,8 @@ var (
 	ErrOverflow = errors.New("integer overflow")
 	// ErrIdempotencyMismatch means that the idempotency key was used with other parameters.
 	ErrIdempotencyMismatch = errors.New("idempotency key reused with other parameters")
+	// ErrCancelled means that Resolve has cancelled the idempotency key.
+	ErrCancelled = errors.New("idempotency key cancelled")
 	// ErrPermissionDenied means that the client's certificate lacks a role.
 	ErrPermissionDenied = errors.New("permission denied")
 	// ErrOverloaded means that a node, or the client itself, refused excess load.
@@ -46,6 +48,7 @@ var causes = map[onelogv1.ErrorCode]error{
 	onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER:          ErrNotInteger,
 	onelogv1.ErrorCode_ERROR_CODE_OVERFLOW:             ErrOverflow,
 	onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH: ErrIdempotencyMismatch,
+	onelogv1.ErrorCode_ERROR_CODE_CANCELLED:            ErrCancelled,
 	onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED:    ErrPermissionDenied,
 	onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:           ErrOverloaded,
 }

@@ -14,6 +14,7 @@ import (
 
 // Record is the result of one operation, or one record of a scan.
 type Record struct {
+	// Key is the new record's key after an append.
 	Key string
 	// Value is set by a get or scan.
 	Value []byte
@@ -25,8 +26,11 @@ type Record struct {
 	ExpiresAt time.Time
 }
 
-// newRecord copies the value, which would otherwise retain its whole batch.
+// newRecord copies the value, which would otherwise retain its whole batch. The result's own key replaces key.
 func newRecord(key string, result *onelogv1.Result) Record {
+	if len(result.Key) > 0 {
+		key = string(result.Key)
+	}
 	record := Record{Key: key, Value: bytes.Clone(result.Value), Counter: result.Counter, Version: result.Version}
 	if result.ExpiresAtMs != 0 {
 		record.ExpiresAt = time.UnixMilli(int64(result.ExpiresAtMs))
@@ -56,7 +60,7 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) erro
 }
 
 // Increment adds delta to the counter at key, and returns the new Counter and
-// Version. An absent key counts as 0. It takes WithMin and WithMax.
+// Version. An absent key counts as 0. It takes WithMin, WithMax, IfPresent and WithTTL.
 func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...Option) (Record, error) {
 	return c.executeOperation(ctx, Increment(key, delta, options...))
 }
@@ -65,6 +69,40 @@ func (c *Client) Increment(ctx context.Context, key string, delta int64, options
 // version. To compare versions, use Put with IfVersion.
 func (c *Client) CompareAndSet(ctx context.Context, key string, expected, value []byte, options ...Option) (version uint64, err error) {
 	return c.Put(ctx, key, value, append(slices.Clip(options), IfValue(expected))...)
+}
+
+// Append creates a record under prefix plus 20 digits that only grow, and returns its Key and Version. It takes WithTTL.
+func (c *Client) Append(ctx context.Context, prefix string, value []byte, options ...Option) (Record, error) {
+	return c.executeOperation(ctx, Append(prefix, value, options...))
+}
+
+// Resolution is the final result of the write with an idempotency key.
+type Resolution struct {
+	// Err is nil if the write was applied. Otherwise it matches ErrCancelled, or is the write's own error.
+	Err error
+	// Records has the results of an applied write, in which only an append has a Key.
+	// Results are omitted for a certificate that may not read every key.
+	Records []Record
+}
+
+// Resolve returns the result of the write with idempotencyKey in the partition of key. If there is none, it cancels
+// idempotencyKey, so that no such write takes effect within the retention. It takes WithRetention. Call it within the
+// write's own retention, after which an applied write counts as cancelled. An error means that nothing was learned.
+func (c *Client) Resolve(ctx context.Context, key, idempotencyKey string, options ...Option) (Resolution, error) {
+	message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resolve, Key: []byte(key)}}}
+	response, err := c.executeRequest(ctx, message, applyOptions(append(slices.Clip(options), WithIdempotencyKey(idempotencyKey)), message, nil))
+	if err != nil {
+		return Resolution{}, err
+	}
+	resolution := Resolution{Err: GetError(&onelogv1.Response{
+		Outcome: response.Resolution.GetOutcome(), Error: response.Resolution.GetError(), Results: response.Results, FailedIndex: response.FailedIndex,
+	})}
+	if resolution.Err == nil {
+		for _, result := range response.Results {
+			resolution.Records = append(resolution.Records, newRecord("", result))
+		}
+	}
+	return resolution, nil
 }
 
 func (c *Client) executeOperation(ctx context.Context, operation Operation) (Record, error) {
@@ -108,13 +146,14 @@ type Page struct {
 
 // ScanPage returns, in key order, up to limit records whose keys have prefix and
 // are greater than startAfter. prefix must contain a complete partition key, as
-// "{acct:7}/hold/" does. A limit of 0 means 100. It takes WithConsistency.
-// A page with More has at least one record, but may have fewer than limit.
+// "{acct:7}/hold/" does. A limit of 0 means 100. It takes WithConsistency, EndBefore and Reverse.
+// A page with More has at least one record, but may have fewer than limit. With Reverse, the
+// next page has the same startAfter, and EndBefore with the key of the last record.
 func (c *Client) ScanPage(ctx context.Context, prefix, startAfter string, limit uint32, options ...Option) (Page, error) {
 	return c.readPage(ctx, &onelogv1.ScanRequest{Prefix: []byte(prefix), StartAfter: []byte(startAfter), Limit: limit}, options)
 }
 
-// readPage reads one page, and advances scan to the next.
+// readPage adds options to scan, reads one page, and advances scan to the next.
 func (c *Client) readPage(ctx context.Context, scan *onelogv1.ScanRequest, options []Option) (Page, error) {
 	message := &onelogv1.Request{Scan: scan}
 	response, err := c.executeRequest(ctx, message, applyOptions(options, message, nil))
@@ -123,7 +162,7 @@ func (c *Client) readPage(ctx context.Context, scan *onelogv1.ScanRequest, optio
 	}
 	page := Page{Records: make([]Record, len(response.Results)), More: response.More}
 	for index, result := range response.Results {
-		page.Records[index] = newRecord(string(result.Key), result)
+		page.Records[index] = newRecord("", result)
 	}
 	request.AdvanceScan(scan, response)
 	return page, nil
@@ -133,11 +172,13 @@ func (c *Client) readPage(ctx context.Context, scan *onelogv1.ScanRequest, optio
 const scanPageLimit = 1000
 
 // Scan iterates over all records with prefix, and ends after an error. Each page
-// is consistent by itself, but writes may take effect between pages.
+// is consistent by itself, but writes may take effect between pages. It takes the options of ScanPage.
 func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		for scan := (&onelogv1.ScanRequest{Prefix: []byte(prefix), Limit: scanPageLimit, AllowEmpty: true}); ; {
-			page, err := c.readPage(ctx, scan, options)
+		scan := &onelogv1.ScanRequest{Prefix: []byte(prefix), Limit: scanPageLimit, AllowEmpty: true}
+		// The scan keeps its options. A second EndBefore would undo its progress.
+		for pendingOptions := options; ; pendingOptions = nil {
+			page, err := c.readPage(ctx, scan, pendingOptions)
 			if err != nil {
 				yield(Record{}, err)
 				return

@@ -32,10 +32,21 @@ func Delete(key string, options ...Option) Operation {
 	return Operation{kind: request.Delete, key: key, options: options}
 }
 
-// Increment returns an operation that adds delta to a counter. It takes WithMin
-// and WithMax.
+// Increment returns an operation that adds delta to a counter. It takes WithMin,
+// WithMax, IfPresent and WithTTL.
 func Increment(key string, delta int64, options ...Option) Operation {
 	return Operation{kind: request.Increment, key: key, delta: delta, options: options}
+}
+
+// Check returns an operation that changes nothing, and fails its transaction unless key meets condition.
+func Check(key string, condition Option) Operation {
+	return Operation{kind: request.Check, key: key, options: []Option{condition}}
+}
+
+// Append returns an operation that creates a record under prefix plus 20 digits that only
+// grow. prefix must contain a complete partition key. It takes WithTTL.
+func Append(prefix string, value []byte, options ...Option) Operation {
+	return Operation{kind: request.Append, key: prefix, value: value, options: options}
 }
 
 // Option modifies an operation or a request. One that does not fit causes ErrInvalid,
@@ -70,7 +81,7 @@ func newCondition(condition onelogv1.Condition, version uint64, value []byte) Op
 	}}
 }
 
-// WithTTL makes the record of a put expire. ttl must be positive.
+// WithTTL makes the record of a put or append expire, or a counter that the increment creates. ttl must be positive.
 func WithTTL(ttl time.Duration) Option {
 	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
 		return setDuration("ttl", &operation.TtlMs, ttl)
@@ -154,6 +165,26 @@ func WithConsistency(consistency Consistency) Option {
 		} else {
 			message.Consistency = consistency
 		}
+		return nil
+	}}
+}
+
+// Reverse makes a scan return its records in descending key order.
+func Reverse() Option {
+	return newScanOption("Reverse", func(scan *onelogv1.ScanRequest) { scan.Reverse = true })
+}
+
+// EndBefore makes a scan return only keys below key, unless key is empty. If it is repeated, the last one applies.
+func EndBefore(key string) Option {
+	return newScanOption("EndBefore", func(scan *onelogv1.ScanRequest) { scan.EndBefore = []byte(key) })
+}
+
+func newScanOption(name string, modifyScan func(*onelogv1.ScanRequest)) Option {
+	return Option{modifyRequest: func(message *onelogv1.Request) *onelogv1.Error {
+		if message.Scan == nil {
+			return request.NewInvalidError("%s applies only to a scan", name)
+		}
+		modifyScan(message.Scan)
 		return nil
 	}}
 }

@@ -47,6 +47,8 @@ func newIncrementCommand() *cobra.Command {
 	d.Flags().StringVar(&delta, "delta", "1", "`integer` to add, instead of the DELTA argument")
 	d.Flags().StringVar(&minimum, "min", "", "fail if the result would be below this `integer`")
 	d.Flags().StringVar(&maximum, "max", "", "fail if the result would be above this `integer`")
+	d.Flags().Bool("if-present", false, "only if the key is present")
+	d.Flags().String("ttl", "", "`duration` after which the counter expires, if this command creates it")
 	d.defineIdentityFlags()
 	return d.Command
 }

@@ -30,7 +30,7 @@ func main() {
 	rootCommand.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
-	requireDecimalFlags(rootCommand)
+	convertNumberFlags(rootCommand)
 	refuseRepeatedFlags(rootCommand)
 	requireLocalPaths(rootCommand)
 	rootCommand.SetArgs(protectNegativeNumbers(rootCommand, os.Args[1:]))

@@ -31,7 +31,7 @@ const (
 // dataCommandAnnotation marks the commands whose arguments may be negative numbers.
 const dataCommandAnnotation = "data"
 
-// dataCommand is what get, put, delete, incr, cas, txn and scan share.
+// dataCommand is what the commands that read and write records share.
 type dataCommand struct {
 	*cobra.Command
 	*clientFlags
@@ -152,7 +152,7 @@ func (d *dataCommand) defineConditionFlags() {
 }
 
 func (d *dataCommand) defineValueFlags() {
-	d.Flags().String("ttl", "", "`duration` after which the record expires, such as 30s")
+	d.Flags().String("ttl", "", "`duration` after which the record expires, such as 30s or 7d")
 	d.Flags().String("file", "", "read the value from this `path` (-: standard input)")
 }
 

@@ -21,18 +21,23 @@ const scanPageLimit = 1000
 func init() { rootCommand.AddCommand(newScanCommand()) }
 
 func newScanCommand() *cobra.Command {
-	var startAfter string
+	var startAfter, endBefore string
+	var reverse bool
 	var limit uint
 	d := newDataCommand(&cobra.Command{
 		Use:     "scan PREFIX",
 		Short:   "List the records with a prefix, within one partition key",
 		Long:    "List the records with a prefix in key order, as KEY, a tab and VALUE. Text that is not printable is quoted.",
-		Example: "  onelog scan '{acct:7}/hold/'",
+		Example: "  onelog scan '{acct:7}/hold/'\n  onelog scan '{acct:7}/entries/' --reverse --limit 50",
 		Args:    cobra.ExactArgs(1),
 	}, func(d *dataCommand, arguments []string) error {
-		return runScan(d, &onelogv1.ScanRequest{Prefix: []byte(arguments[0]), StartAfter: []byte(startAfter), AllowEmpty: true}, limit)
+		return runScan(d, &onelogv1.ScanRequest{
+			Prefix: []byte(arguments[0]), StartAfter: []byte(startAfter), EndBefore: []byte(endBefore), Reverse: reverse, AllowEmpty: true,
+		}, limit)
 	})
 	d.Flags().StringVar(&startAfter, "start-after", "", "list only keys after this `key`")
+	d.Flags().StringVar(&endBefore, "end-before", "", "list only keys before this `key`")
+	d.Flags().BoolVar(&reverse, "reverse", false, "list the keys in descending order")
 	d.Flags().UintVar(&limit, "limit", 0, "list at most this many records (0: all)")
 	d.defineConsistencyFlag()
 	return d.Command

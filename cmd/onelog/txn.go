@@ -49,7 +49,11 @@ func runTransaction(d *dataCommand, arguments []string) (err error) {
 	}
 	var text strings.Builder
 	for index, result := range response.Results {
-		fmt.Fprintf(&text, "%s\t%s", formatField(operations[index].Key), formatVersion(result))
+		key := operations[index].Key
+		if operations[index].Type == request.Append {
+			key = result.Key
+		}
+		fmt.Fprintf(&text, "%s\t%s", formatField(key), formatVersion(result))
 		if operations[index].Type == request.Increment {
 			fmt.Fprintf(&text, "\t%d", result.Counter)
 		} else if operations[index].Type == request.Get && result.Version != 0 {

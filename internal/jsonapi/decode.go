@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -97,8 +96,12 @@ func convertOperation(operation *jsonv1.Operation) (*onelogv1.Operation, *onelog
 		return convertIncrement(typed.Increment)
 	case *jsonv1.Operation_CompareAndSet:
 		return convertCompareAndSet(typed.CompareAndSet)
+	case *jsonv1.Operation_Check:
+		return convertParameters(request.Check, typed.Check)
+	case *jsonv1.Operation_Append:
+		return convertParameters(request.Append, typed.Append)
 	default:
-		return nil, request.NewInvalidError("expected one of get, put, delete, increment and compare_and_set")
+		return nil, request.NewInvalidError("expected one of get, put, delete, increment, compare_and_set, check and append")
 	}
 }
 
@@ -118,8 +121,12 @@ func convertCompareAndSet(parameters *jsonv1.Parameters) (*onelogv1.Operation, *
 
 // convertParameters leaves fields that do not fit operationType to request.Validate.
 func convertParameters(operationType onelogv1.OperationType, parameters *jsonv1.Parameters) (*onelogv1.Operation, *onelogv1.Error) {
-	if operationType == request.Put && parameters.ValueEncoding == nil {
-		return nil, request.NewInvalidError("a put or compare-and-set requires value or value_base64")
+	if (operationType == request.Put || operationType == request.Append) && parameters.ValueEncoding == nil {
+		return nil, request.NewInvalidError("a put, compare-and-set or append requires value or value_base64")
+	}
+	prefix := append(parameters.GetPrefixBase64(), parameters.GetPrefix()...)
+	if (operationType == request.Append) != (len(prefix) > 0) {
+		return nil, request.NewInvalidError("an append requires prefix or prefix_base64, and every other operation key or key_base64")
 	}
 	// Of each pair of encodings, at most one is set.
 	operation := &onelogv1.Operation{
@@ -131,6 +138,9 @@ func convertParameters(operationType onelogv1.OperationType, parameters *jsonv1.
 		Delta:           parameters.GetDelta(),
 		Min:             parameters.Min,
 		Max:             parameters.Max,
+	}
+	if operationType == request.Append {
+		operation.Key = prefix
 	}
 	switch parameters.Expected.(type) {
 	case nil:
@@ -160,11 +170,11 @@ func AddPresenceCondition(operation *onelogv1.Operation, ifAbsent, ifPresent boo
 	return nil
 }
 
-// ParseDuration parses a positive duration such as "30s" to milliseconds.
+// ParseDuration parses a positive duration such as "30s" or "7d" to milliseconds.
 func ParseDuration(name, text string) (uint64, *onelogv1.Error) {
-	duration, err := time.ParseDuration(text)
+	duration, err := request.ParseDuration(text)
 	if err != nil {
-		return 0, request.NewInvalidError("%s %.40q is not a duration such as 30s or 24h", name, text)
+		return 0, request.NewInvalidError("%s %.40q is not a duration such as 30s, 24h or 7d", name, text)
 	}
 	return request.ConvertDuration(name, duration)
 }

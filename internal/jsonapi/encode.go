@@ -32,6 +32,18 @@ type Page struct {
 	More                 bool     `json:"more"`
 	NextStartAfter       *string  `json:"next_start_after,omitempty"`
 	NextStartAfterBase64 []byte   `json:"next_start_after_base64,omitempty"`
+	NextEndBefore        *string  `json:"next_end_before,omitempty"`
+	NextEndBeforeBase64  []byte   `json:"next_end_before_base64,omitempty"`
+}
+
+// Resolution is the reply to a resolve.
+type Resolution struct {
+	Results []Record `json:"results"`
+	// Outcome is applied, condition_failed, cancelled, or not_applied with Code.
+	Outcome     string  `json:"outcome"`
+	Code        string  `json:"code,omitempty"`
+	Message     string  `json:"message,omitempty"`
+	FailedIndex *uint32 `json:"failed_index,string,omitempty"`
 }
 
 // Error is the reply to any request that was not applied.
@@ -65,6 +77,9 @@ func FormatExpiry(result *onelogv1.Result) string {
 
 func newRecord(result *onelogv1.Result, hasValue bool) Record {
 	record := Record{Version: result.Version, ExpiresAt: FormatExpiry(result)}
+	if len(result.Key) > 0 {
+		record.Key, record.KeyBase64 = encodeBytes(result.Key)
+	}
 	if hasValue && result.Version != 0 {
 		record.Value, record.ValueBase64 = encodeBytes(result.Value)
 	}
@@ -95,12 +110,35 @@ func NewPage(response *onelogv1.Response) Page {
 	if len(response.NextStartAfter) > 0 {
 		page.NextStartAfter, page.NextStartAfterBase64 = encodeBytes(response.NextStartAfter)
 	}
+	if len(response.NextEndBefore) > 0 {
+		page.NextEndBefore, page.NextEndBeforeBase64 = encodeBytes(response.NextEndBefore)
+	}
 	for index, result := range response.Results {
-		record := newRecord(result, true)
-		record.Key, record.KeyBase64 = encodeBytes(result.Key)
-		page.Records[index] = record
+		page.Records[index] = newRecord(result, true)
 	}
 	return page
+}
+
+// NewResolution converts the response to an applied resolve. A stored result does not name
+// the types of its operations, so an empty value and a counter of 0 are omitted.
+func NewResolution(response *onelogv1.Response) Resolution {
+	outcome, failure := response.Resolution.GetOutcome(), response.Resolution.GetError()
+	resolution := Resolution{Outcome: request.FormatOutcome(outcome), Results: make([]Record, len(response.Results))}
+	switch {
+	case failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_CANCELLED:
+		resolution.Outcome = request.FormatCode(failure.Code)
+	case failure != nil:
+		resolution.Code, resolution.Message, resolution.FailedIndex = request.FormatCode(failure.Code), failure.Message, &response.FailedIndex
+	case outcome == request.ConditionFailed:
+		resolution.FailedIndex = &response.FailedIndex
+	}
+	for index, result := range response.Results {
+		resolution.Results[index] = newRecord(result, len(result.Value) > 0)
+		if result.Counter != 0 {
+			resolution.Results[index].Value = new(strconv.FormatInt(result.Counter, 10))
+		}
+	}
+	return resolution
 }
 
 // NewError converts a response whose outcome is not applied, unknown or condition
@@ -115,7 +153,7 @@ func NewError(message *onelogv1.Request, response *onelogv1.Response) Error {
 	record := newRecord(result, request.RevealsValue(operation))
 	var reason string
 	switch {
-	case operation.Type == request.Increment:
+	case operation.Type == request.Increment && (result.Version != 0 || operation.Condition == onelogv1.Condition_CONDITION_NONE):
 		record = NewResult(operation, result)
 		reason = fmt.Sprintf("counter %d plus delta %d is outside the bounds", result.Counter, operation.Delta)
 	case result.Version == 0:

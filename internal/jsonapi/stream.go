@@ -19,7 +19,7 @@ type Reply interface {
 }
 
 // marshalPart encodes a part of a reply, which cannot fail.
-func marshalPart[Part Error | Record | Transaction | Page | string](part Part) []byte {
+func marshalPart[Part Error | Record | Transaction | Page | Resolution | string](part Part) []byte {
 	encoded, _ := json.Marshal(part)
 	return encoded
 }
@@ -51,6 +51,13 @@ func (p Page) WriteJSON(w *bufio.Writer) {
 	records := p.Records
 	p.Records = []Record{}
 	writeList(w, records, marshalPart(p))
+}
+
+// WriteJSON implements Reply.
+func (r Resolution) WriteJSON(w *bufio.Writer) {
+	results := r.Results
+	r.Results = []Record{}
+	writeList(w, results, marshalPart(r))
 }
 
 // writeList writes envelope, with records in the empty list of its first member.

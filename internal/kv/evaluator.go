@@ -53,6 +53,8 @@ type Evaluator struct {
 	lastObservation timeSample
 	observedRewind  ObservedRewind
 	lastVersion     uint64
+	// minAppendVersion is above the keys that appends of this term have found in the tables.
+	minAppendVersion uint64
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
 	graceBounds graceBounds
@@ -124,6 +126,9 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 	if !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
 		return nil
 	}
+	if task.hasAppend && !e.assignAppendVersions(task, scratch) {
+		return nil
+	}
 	e.OpenEntry(now)
 	e.requestTime.deadline, e.requestTime.now = e.time.Deadline, now
 	clearRewoundRecords(&e.time, task, scratch.records)
@@ -151,7 +156,11 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 			e.removeFence()
 		}
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], change.record)
-		e.addRecord(task, change.operationIndex, scratch)
+		scratch.key = task.appendKey(scratch.key[:0], change.operationIndex)
+		if task.lookups[change.operationIndex].name == lookupAppend {
+			scratch.key = appendDigits(scratch.key, change.record.Version)
+		}
+		e.logRecord(scratch)
 	}
 	return response
 }

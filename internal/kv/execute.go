@@ -71,7 +71,8 @@ func executeOperations(operations []*onelogv1.Operation, time requestTime, lastV
 	for index, operation := range operations {
 		current, isUncommitted := scratch.records[index], false
 		for _, earlier := range scratch.writes {
-			if bytes.Equal(operations[earlier.operationIndex].Key, operation.Key) {
+			// The key of an append is a prefix, and no operation names the key of its record.
+			if other := operations[earlier.operationIndex]; bytes.Equal(other.Key, operation.Key) && other.Type != request.Append {
 				current, isUncommitted = earlier.record, true
 			}
 		}
@@ -81,7 +82,11 @@ func executeOperations(operations []*onelogv1.Operation, time requestTime, lastV
 
 		result := response.Results[index]
 		next, failure := executeOperation(operation, current, time, result)
-		if resultBytes += len(result.Value); resultBytes > maxResultBytes {
+		if operation.Type == request.Append {
+			lastVersion = scratch.appendVersions[index] - 1
+			result.Key = appendDigits(slices.Clip(operation.Key), lastVersion+1)
+		}
+		if resultBytes += len(result.Key) + len(result.Value); resultBytes > maxResultBytes {
 			failure = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE,
 				fmt.Sprintf("the values read are at least %d bytes, the limit is %d", resultBytes, maxResultBytes))
 		}
@@ -95,7 +100,7 @@ func executeOperations(operations []*onelogv1.Operation, time requestTime, lastV
 			return failure
 		}
 		switch {
-		case operation.Type == onelogv1.OperationType_OPERATION_TYPE_GET:
+		case request.IsReadOperation(operation):
 			continue
 		case operation.Type != onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			lastVersion++
@@ -122,10 +127,12 @@ func executeOperation(
 	switch operation.Type {
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
 		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), current.ExpiresAt
-	case onelogv1.OperationType_OPERATION_TYPE_PUT:
+	case request.Check:
+		result.Version = current.Version
+	case request.Put, request.Append:
 		return newPutRecord(operation, time), nil
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
-		return executeIncrement(operation, current, result)
+		return executeIncrement(operation, current, time, result)
 	}
 	return keyspace.Record{}, nil
 }
@@ -161,7 +168,9 @@ func checkCondition(operation *onelogv1.Operation, current keyspace.Record) bool
 	}
 }
 
-func executeIncrement(operation *onelogv1.Operation, current keyspace.Record, result *onelogv1.Result) (keyspace.Record, *onelogv1.Response) {
+func executeIncrement(
+	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result,
+) (keyspace.Record, *onelogv1.Response) {
 	var counter int64
 	if current.Version != 0 {
 		var err error
@@ -179,6 +188,9 @@ func executeIncrement(operation *onelogv1.Operation, current keyspace.Record, re
 		failure := newResponse(onelogv1.Outcome_OUTCOME_CONDITION_FAILED, 1)
 		failure.Results[0].Version, failure.Results[0].Counter = current.Version, counter
 		return keyspace.Record{}, failure
+	}
+	if current.Version == 0 && operation.TtlMs != 0 {
+		current.ExpiresAt = time.getExpiry(operation.TtlMs)
 	}
 	result.Counter = sum
 	return keyspace.Record{Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: current.ExpiresAt}, nil

@@ -12,6 +12,8 @@ import (
 // RecordReader reads encoded records from the engine.
 type RecordReader interface {
 	Get(key []byte) ([]byte, error)
+	// FindFirstKey returns a key in [lower, upper] below which that range has no record.
+	FindFirstKey(lower, upper []byte) ([]byte, error)
 }
 
 // FetchRecords reads the records that the last evaluation lacked. It runs
@@ -25,6 +27,13 @@ func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
 	}
 	for index, pauseSize := 0, max(2*size, maxResultBytes+largeValueSize); index < len(t.lookups) && size <= pauseSize; index++ {
 		if t.lookups[index].status != lookupRequested {
+			continue
+		}
+		if t.lookups[index].name == lookupAppend {
+			err := t.fetchAbsentRange(reader, index, keyBuffer)
+			if err != nil {
+				return err
+			}
 			continue
 		}
 		record, err := reader.Get(t.appendKey(keyBuffer[:0], index))
@@ -57,6 +66,8 @@ type Scratch struct {
 	// records is parallel to Task.lookups.
 	records []keyspace.Record
 	writes  []write
+	// appendVersions is parallel to the operations of a request with an append, and valid for its appends.
+	appendVersions []uint64
 }
 
 // findFlushed returns the record of scratch.key, which no memtable has, for task.lookups[index].
@@ -92,7 +103,7 @@ func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, tim
 		var encoded []byte
 		current := &task.lookups[index]
 		isOperation := current.name.isOperation()
-		if hasEnded && isOperation {
+		if hasEnded && isOperation && current.name != lookupAppend {
 			current.dropRecord()
 		} else if !current.isBlind {
 			scratch.key = task.appendKey(scratch.key[:0], index)

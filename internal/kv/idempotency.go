@@ -32,12 +32,12 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		if refusal := e.checkReplacement(task.Request); refusal != nil {
 			return refusal
 		}
-		response := decodeResult(stored, fingerprint, len(task.Request.Operations))
+		response := decodeResult(stored, fingerprint, task.Request.Operations)
 		// No call starts after the present, so the clock that has dated it is ahead by that difference.
 		datingErrorMs := min(callStart-min(callStart, e.getMeasuredTime()), maxDatingErrorMs)
 		// An imported record names no grace period.
 		response.IsPastRetention = callStart-datingErrorMs+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
-		if response.Outcome == request.Applied {
+		if response.Outcome == request.Applied && response.Resolution == nil || response.Resolution.GetOutcome() == request.Applied {
 			return response
 		}
 		// The caller may have sent this write before. That transmission can outlast the record, and then apply.
@@ -56,10 +56,17 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	if refusal := e.checkGraceBounds(callStart, graceMs); refusal != nil {
 		return refusal
 	}
-	response := e.executeRequest(task, scratch)
+	var response, storedResponse *onelogv1.Response
+	if first := task.Request.Operations[0]; first.Type == request.Resolve {
+		storedResponse = newCancellation()
+		response = newResolution(storedResponse, first)
+	} else {
+		response = e.executeRequest(task, scratch)
+		storedResponse = response
+	}
 	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs + maxDatingErrorMs
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs + maxDatingErrorMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
-	scratch.record = appendResponse(scratch.record, response)
+	scratch.record = appendResponse(scratch.record, storedResponse)
 	name := lookupResult
 	if task.Request.Idempotency.StoreUnderAlternateKey {
 		name = lookupAlternateResult
@@ -108,12 +115,20 @@ func (e *Evaluator) isStored(stored keyspace.Record) bool {
 	return stored.Version != 0 && !e.time.HasExpired(keyspace.KindIdempotency, stored)
 }
 
-// decodeResult returns the response of an idempotency record to a request with operationCount operations.
-func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, operationCount int) *onelogv1.Response {
-	if encoded, matches := bytes.CutPrefix(stored.Value, fingerprint[:]); matches {
-		if response := decodeResponse(encoded); fitsOperations(response, operationCount) {
-			return response
-		}
+// decodeResult returns the response of an idempotency record to a request with operations. A resolve
+// and a cancellation each match every fingerprint.
+func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, operations []*onelogv1.Operation) *onelogv1.Response {
+	response := &onelogv1.Response{}
+	switch {
+	case len(stored.Value) < fingerprintSize || response.UnmarshalVT(stored.Value[fingerprintSize:]) != nil || !request.IsStorable(response):
+		// Only a damaged import, which earlier releases did not refuse, stores such a record.
+	case operations[0].Type == request.Resolve:
+		return newResolution(response, operations[0])
+	case response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_CANCELLED:
+		return response
+	case bytes.HasPrefix(stored.Value, fingerprint[:]) && fitsOperations(response, len(operations)):
+		response.IsReplayed = true
+		return response
 	}
 	return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was already used with other parameters")
 }

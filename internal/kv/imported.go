@@ -111,6 +111,6 @@ func (e *Evaluator) removeFence() {
 // fitsOperations reports whether a stored response can answer operationCount
 // operations. Only a damaged import, which earlier releases did not refuse, stores one that cannot.
 func fitsOperations(response *onelogv1.Response, operationCount int) bool {
-	return request.IsStorable(response) && int(response.FailedIndex) < operationCount &&
+	return int(response.FailedIndex) < operationCount &&
 		(response.Outcome != onelogv1.Outcome_OUTCOME_APPLIED || len(response.Results) == operationCount)
 }

@@ -16,6 +16,8 @@ type lookupName uint8
 const (
 	// lookupData is the record of an operation's key.
 	lookupData lookupName = iota
+	// lookupAppend is a range of keys under the prefix of an append: see assignAppendVersions.
+	lookupAppend
 	// lookupImportedResult is the idempotency record that an operation imports.
 	lookupImportedResult
 
@@ -62,6 +64,8 @@ func (l *lookup) initializeForOperation(operation *onelogv1.Operation, slot uint
 	l.name, l.slot = lookupData, slot
 	if len(operation.Imported.GetIdempotencyKey()) > 0 {
 		l.name = lookupImportedResult
+	} else if operation.Type == onelogv1.OperationType_OPERATION_TYPE_APPEND {
+		l.name = lookupAppend
 	}
 	l.isBlind = operation.Condition == onelogv1.Condition_CONDITION_NONE && operation.Imported == nil &&
 		operation.Type != onelogv1.OperationType_OPERATION_TYPE_GET &&
@@ -93,11 +97,11 @@ func (t *Task) addLookup(name lookupName, slot uint16) int {
 	return len(t.lookups) - 1
 }
 
-// appendKey appends the engine key of lookups[index].
+// appendKey appends the engine key of lookups[index]. That of an append lacks its digits.
 func (t *Task) appendKey(buffer []byte, index int) []byte {
 	message, slot := t.Request, t.lookups[index].slot
 	switch name := t.lookups[index].name; name {
-	case lookupData:
+	case lookupData, lookupAppend:
 		return keyspace.AppendKey(buffer, slot, keyspace.KindData, message.Operations[index].Key)
 	case lookupImportedResult:
 		return appendResultKey(buffer, slot, message.Operations[index].Key, message.Operations[index].Imported.IdempotencyKey)

@@ -98,7 +98,11 @@ func (t *Task) estimateResults(records []keyspace.Record) int {
 		if request.CopiesValue(operation) {
 			valueBytes += max(len(records[index].Value), maxWrittenSize)
 		}
-		maxWrittenSize = max(maxWrittenSize, len(operation.Value))
+		if operation.Type == request.Append {
+			valueBytes += len(operation.Key) + request.AppendDigitCount
+		} else {
+			maxWrittenSize = max(maxWrittenSize, len(operation.Value))
+		}
 	}
 	for _, stored := range records[len(operations):] {
 		valueBytes = max(valueBytes, len(stored.Value))
@@ -118,7 +122,7 @@ func (t *Task) endsExecution(index int, record keyspace.Record, readBytes *int) 
 	operations := t.Request.Operations
 	operation := operations[index]
 	if slices.ContainsFunc(operations[:index], func(earlier *onelogv1.Operation) bool {
-		return earlier.Type != request.Get && bytes.Equal(earlier.Key, operation.Key)
+		return !request.IsReadOperation(earlier) && bytes.Equal(earlier.Key, operation.Key)
 	}) {
 		return false
 	}
@@ -149,6 +153,6 @@ func (t *Task) trimRecord(index int, encoded []byte) []byte {
 func (t *Task) needsOnlyVersion(index int, encoded []byte) bool {
 	operation := t.Request.Operations[index]
 	record, err := keyspace.DecodeRecord(encoded)
-	return err == nil && operation.Condition != onelogv1.Condition_CONDITION_NONE &&
+	return err == nil && operation.Type != request.Increment && operation.Condition != onelogv1.Condition_CONDITION_NONE &&
 		operation.Condition != onelogv1.Condition_CONDITION_VALUE && checkCondition(operation, record)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,8 +28,8 @@ type model struct {
 }
 
 // executeOperations expires records by shardTime. A TTL counts from the request's own
-// time, which is later while an entry stays open.
-func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, requestTime uint64) *onelogv1.Response {
+// time, which is later while an entry stays open. An append may skip versions, so it takes its version from actual if that is allowed.
+func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, requestTime uint64, actual *onelogv1.Response) *onelogv1.Response {
 	records, version := maps.Clone(m.records), m.lastVersion
 	maps.DeleteFunc(records, func(_ string, r modelRecord) bool { return r.expiresAt != 0 && r.expiresAt <= shardTime })
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
@@ -59,6 +60,22 @@ func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, r
 			result = &onelogv1.Result{Value: []byte(current.value), Version: current.version, ExpiresAtMs: current.expiresAt}
 		case onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			delete(records, key)
+		case request.Check:
+			result.Version = current.version
+		case request.Append:
+			if index < len(actual.Results) && actual.Outcome == request.Applied {
+				version = max(version, actual.Results[index].Version-1)
+			}
+			for isPresent := true; isPresent; {
+				key = fmt.Sprintf("%s%020d", operation.Key, version+1)
+				_, isPresent = records[key]
+				isPresent = isPresent || slices.ContainsFunc(operations, func(other *onelogv1.Operation) bool { return string(other.Key) == key })
+				if isPresent {
+					version++
+				}
+			}
+			result.Key = []byte(key)
+			fallthrough
 		case onelogv1.OperationType_OPERATION_TYPE_PUT:
 			version++
 			next := modelRecord{value: string(operation.Value), version: version}
@@ -82,6 +99,9 @@ func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, r
 				return failed
 			}
 			version++
+			if !present && operation.TtlMs != 0 {
+				current.expiresAt = max(shardTime, requestTime) + operation.TtlMs
+			}
 			records[key] = modelRecord{value: sum.String(), version: version, expiresAt: current.expiresAt}
 			result.Version, result.Counter = version, sum.Int64()
 		}
@@ -94,19 +114,31 @@ func (m *model) executeOperations(operations []*onelogv1.Operation, shardTime, r
 func drawOperation(t *rapid.T, m *model) *onelogv1.Operation {
 	values := rapid.SampledFrom([]string{"", "7", "-3", "text", strings.Repeat("too large to cache", 10)})
 	operation := &onelogv1.Operation{
-		Type: onelogv1.OperationType(rapid.IntRange(1, 4).Draw(t, "type")),
+		Type: onelogv1.OperationType(rapid.IntRange(1, 6).Draw(t, "type")),
 		Key:  fmt.Appendf(nil, "{p}/%d", rapid.IntRange(0, 2).Draw(t, "key")),
 	}
+	if operation.Type != request.Append && rapid.IntRange(0, 2).Draw(t, "names appended key") == 0 {
+		operation.Key = fmt.Appendf(operation.Key, "%020d", max(int(m.lastVersion)+rapid.IntRange(-2, 6).Draw(t, "digits"), 0))
+	}
 	switch operation.Type {
+	case request.Append:
+		operation.Value, operation.TtlMs = []byte(values.Draw(t, "value")), rapid.Uint64Range(0, 3).Draw(t, "ttl")*10
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
+		operation.TtlMs = rapid.Uint64Range(0, 3).Draw(t, "ttl") * 10
+		if rapid.IntRange(0, 3).Draw(t, "if_present") == 0 {
+			operation.Condition = onelogv1.Condition_CONDITION_PRESENT
+		}
 		operation.Delta = rapid.SampledFrom([]int64{0, 1, -5, math.MaxInt64, math.MinInt64}).Draw(t, "delta")
 		operation.Min = rapid.Ptr(rapid.Int64Range(-5, 5), true).Draw(t, "min")
 		operation.Max = rapid.Ptr(rapid.Int64Range(0, 10), true).Draw(t, "max")
 	case onelogv1.OperationType_OPERATION_TYPE_PUT:
 		operation.Value, operation.TtlMs = []byte(values.Draw(t, "value")), rapid.Uint64Range(0, 3).Draw(t, "ttl")*10
 		fallthrough
-	case onelogv1.OperationType_OPERATION_TYPE_DELETE:
+	case request.Delete, request.Check:
 		operation.Condition = onelogv1.Condition(rapid.IntRange(0, 4).Draw(t, "condition"))
+		if operation.Type == request.Check {
+			operation.Condition = max(operation.Condition, onelogv1.Condition_CONDITION_ABSENT)
+		}
 		operation.ExpectedValue = []byte(values.Draw(t, "expected"))
 		operation.ExpectedVersion = m.records[string(operation.Key)].version + rapid.Uint64Range(0, 1).Draw(t, "offset")
 	}
@@ -116,6 +148,7 @@ func drawOperation(t *rapid.T, m *model) *onelogv1.Operation {
 func requireEqualResponses(t require.TestingT, expected, actual *onelogv1.Response) {
 	expected, actual = expected.CloneVT(), actual.CloneVT()
 	for _, response := range []*onelogv1.Response{expected, actual} {
+		response.IsReplayed = false
 		if response.Error != nil {
 			response.Error.Message = ""
 		}
@@ -131,6 +164,8 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 		var requests []*onelogv1.Request
 		var unfinished []*Task
 		firstResponses := map[*onelogv1.Request]*onelogv1.Response{}
+		// resolvedRequests is indexed by the request of a resolve.
+		resolvedRequests := map[*onelogv1.Request]*onelogv1.Request{}
 
 		evaluate := func(task *Task) {
 			response := shard.evaluator.EvaluateRequest(task, shard.now, &shard.scratch)
@@ -139,8 +174,21 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 				unfinished = append(unfinished, task)
 				return
 			}
-			if firstResponses[task.Request] == nil || !task.IsWrite() {
-				firstResponses[task.Request] = expected.executeOperations(task.Request.Operations, shard.evaluator.time.Deadline, shard.now)
+			if resolved := resolvedRequests[task.Request]; resolved != nil {
+				if firstResponses[resolved] == nil {
+					firstResponses[resolved] = NewRefusal(onelogv1.ErrorCode_ERROR_CODE_CANCELLED, "")
+				}
+				require.Equal(t, request.Applied, response.Outcome)
+				requireEqualResponses(t, firstResponses[resolved], &onelogv1.Response{
+					Outcome: response.Resolution.Outcome, Error: response.Resolution.Error, Results: response.Results, FailedIndex: response.FailedIndex,
+				})
+				return
+			}
+			first := firstResponses[task.Request]
+			isReplayed := first != nil && task.hasIdempotencyKey() && first.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_CANCELLED
+			require.Equal(t, isReplayed, response.IsReplayed)
+			if first == nil || !task.IsWrite() {
+				firstResponses[task.Request] = expected.executeOperations(task.Request.Operations, shard.evaluator.time.Deadline, shard.now, response)
 			}
 			requireEqualResponses(t, firstResponses[task.Request], response)
 		}
@@ -155,7 +203,19 @@ func TestEvaluator_MatchesSequentialModel(t *testing.T) {
 				} else {
 					request.Idempotency = &onelogv1.Idempotency{Key: fmt.Append(nil, len(requests))}
 				}
-				evaluate(newTask(request))
+				if rapid.IntRange(0, 4).Draw(t, "delayed") > 0 {
+					evaluate(newTask(request))
+				}
+			},
+			"resolve": func(t *rapid.T) {
+				if len(requests) == 0 {
+					return
+				}
+				if resolved := rapid.SampledFrom(requests).Draw(t, "request"); resolved.Idempotency != nil && !request.IsRead(resolved) {
+					resolve := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resolve, Key: []byte("{p}")}}, Idempotency: resolved.Idempotency}
+					resolvedRequests[resolve] = resolved
+					evaluate(newTask(resolve))
+				}
 			},
 			"retry": func(t *rapid.T) {
 				if len(requests) > 0 {

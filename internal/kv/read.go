@@ -36,7 +36,7 @@ const (
 	ReadNeedsStep
 )
 
-// ReadRecords answers a request of gets from the applied state.
+// ReadRecords answers a request of gets and checks from the applied state.
 func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1.Response, ReadStatus) {
 	if !s.resolveRecords(task, nil, &s.time, now, scratch) {
 		return nil, ReadNeedsFetch
@@ -64,13 +64,18 @@ func (t *Task) GetScanBounds() (lower, upper []byte) {
 	if bytes.Compare(scan.StartAfter, scan.Prefix) >= 0 {
 		lower = append(keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.StartAfter), 0)
 	}
+	if len(scan.EndBefore) > 0 {
+		if end := keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.EndBefore); bytes.Compare(end, upper) < 0 {
+			upper = end
+		}
+	}
 	if bytes.Compare(lower, upper) > 0 {
 		lower = upper
 	}
 	return lower, upper
 }
 
-// RecordWalker visits the live records of a key range in order. A step that has
+// RecordWalker visits the live records of a key range in the scan's order. A step that has
 // passed many dead records returns the key after which the next one continues.
 type RecordWalker interface {
 	WalkStep(shardTime shardtime.Time, visit func(key, record []byte) bool) (lastKey []byte, err error)
@@ -80,7 +85,7 @@ type RecordWalker interface {
 // taken at shardTime. It runs outside the worker.
 func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint64) (*onelogv1.Response, ReadStatus, error) {
 	limit := cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit)
-	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
+	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED, IsRanged: request.IsRanged(t.Request.Scan)}
 	// The page reserves room for next_start_after.
 	status, pageBytes := ReadDone, request.MaxKeySize
 	var decodeError error
@@ -111,6 +116,9 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint
 	})
 	if lastKey != nil {
 		response.More, response.NextStartAfter = true, lastKey[keyspace.PrefixSize:]
+		if t.Request.Scan.Reverse {
+			response.NextEndBefore, response.NextStartAfter = response.NextStartAfter, nil
+		}
 		// Some callers can continue only after a result.
 		if len(response.Results) == 0 && !t.Request.Scan.AllowEmpty {
 			status = ReadNeedsStep

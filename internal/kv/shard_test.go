@@ -21,6 +21,15 @@ type mapEngine map[string][]byte
 
 func (e mapEngine) Get(key []byte) ([]byte, error) { return e[string(key)], nil }
 
+func (e mapEngine) FindFirstKey(lower, upper []byte) ([]byte, error) {
+	for key, record := range e {
+		if key >= string(lower) && key < string(upper) && len(record) > 0 {
+			upper = []byte(key)
+		}
+	}
+	return upper, nil
+}
+
 // boundedView is a mapEngine with the bounds of a scan. A step ends at its second dead record.
 type boundedView struct {
 	records      mapEngine

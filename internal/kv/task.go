@@ -2,6 +2,7 @@ package kv
 
 import (
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -10,8 +11,8 @@ type Task struct {
 	Request *onelogv1.Request
 	resultMemory
 	// slot is that of the scan, or of the first operation, which scopes the request's identity.
-	slot    uint16
-	isWrite bool
+	slot               uint16
+	isWrite, hasAppend bool
 
 	// lookups[i] is the record of operation i. Those after the operations are found by name.
 	lookups []lookup
@@ -22,27 +23,28 @@ type Task struct {
 }
 
 // Initialize prepares a zero Task for a request to one of shardCount data shards, or to the metadata group.
-func (t *Task) Initialize(shard, shardCount uint32, request *onelogv1.Request) {
-	t.Request = request
-	if request.Scan != nil {
-		t.slot = getSlot(shard, request.Scan.Prefix)
+func (t *Task) Initialize(shard, shardCount uint32, message *onelogv1.Request) {
+	t.Request = message
+	if message.Scan != nil {
+		t.slot = getSlot(shard, message.Scan.Prefix)
 		return
 	}
-	for _, operation := range request.Operations {
-		t.isWrite = t.isWrite || operation.Type != onelogv1.OperationType_OPERATION_TYPE_GET
+	for _, operation := range message.Operations {
+		t.isWrite = t.isWrite || !request.IsReadOperation(operation)
+		t.hasAppend = t.hasAppend || operation.Type == request.Append
 	}
-	t.slot = getSlot(shard, request.Operations[0].Key)
+	t.slot = getSlot(shard, message.Operations[0].Key)
 	switch {
-	case t.hasIdempotencyKey() && len(request.Idempotency.AlternateKey) > 0:
+	case t.hasIdempotencyKey() && len(message.Idempotency.AlternateKey) > 0:
 		t.allocateLookups(lookup{name: lookupResult, slot: t.slot}, lookup{name: lookupAlternateResult, slot: t.slot})
 	case t.hasIdempotencyKey():
 		t.allocateLookups(lookup{name: lookupResult, slot: t.slot})
-	case request.ImportPosition != nil:
+	case message.ImportPosition != nil:
 		t.allocateLookups(lookup{name: lookupImportProgress, slot: keyspace.GetFirstSlot(shard, shardCount)})
 	default:
 		t.allocateLookups()
 	}
-	for index, operation := range request.Operations {
+	for index, operation := range message.Operations {
 		slot := t.slot
 		if index > 0 {
 			slot = getSlot(shard, operation.Key)

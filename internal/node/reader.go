@@ -56,6 +56,9 @@ func (w *worker) ScanRecords(r *shard.Shard, task *shard.Task) {
 		w.finishReadJob(job)
 		return
 	}
+	if task.Request.Scan.Reverse {
+		job.view.Reverse()
+	}
 	w.store.scanJobs <- job
 }
 

@@ -16,6 +16,9 @@ const (
 	Put       = onelogv1.OperationType_OPERATION_TYPE_PUT
 	Delete    = onelogv1.OperationType_OPERATION_TYPE_DELETE
 	Increment = onelogv1.OperationType_OPERATION_TYPE_INCREMENT
+	Check     = onelogv1.OperationType_OPERATION_TYPE_CHECK
+	Append    = onelogv1.OperationType_OPERATION_TYPE_APPEND
+	Resolve   = onelogv1.OperationType_OPERATION_TYPE_RESOLVE
 )
 
 // Short names for the outcomes.
@@ -26,21 +29,28 @@ const (
 	Unknown         = onelogv1.Outcome_OUTCOME_UNKNOWN
 )
 
-// IsRead reports whether request is a scan or has only gets. A read's identity
+// IsReadOperation reports whether operation is a get or a check.
+func IsReadOperation(operation *onelogv1.Operation) bool {
+	return operation.GetType() == Get || operation.GetType() == Check
+}
+
+// IsRead reports whether request is a scan or has only gets and checks. A read's identity
 // is ignored.
 func IsRead(request *onelogv1.Request) bool {
 	for _, operation := range request.GetOperations() {
-		if operation.GetType() != Get {
+		if !IsReadOperation(operation) {
 			return false
 		}
 	}
 	return true
 }
 
-// AddsData reports whether request has a put or an increment. Both take disk space even
+// AddsData reports whether request has a put, an increment or an append. They take disk space even
 // for an existing key, until a compaction.
 func AddsData(request *onelogv1.Request) bool {
-	return slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool { return operation.Type == Put || operation.Type == Increment })
+	return slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool {
+		return operation.Type == Put || operation.Type == Increment || operation.Type == Append
+	})
 }
 
 // RevealsValue reports whether operation's result can contain the key's value.
@@ -64,7 +74,7 @@ func GetConsistency(request *onelogv1.Request) onelogv1.Consistency {
 
 // GetPayloadSize returns the sum of request's keys, values, expected values and lists of versions.
 func GetPayloadSize(request *onelogv1.Request) int {
-	size := len(request.Scan.GetPrefix()) + len(request.Scan.GetStartAfter())
+	size := len(request.Scan.GetPrefix()) + len(request.Scan.GetStartAfter()) + len(request.Scan.GetEndBefore())
 	for _, operation := range request.Operations {
 		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + 8*len(operation.ExpectedVersions)
 	}

@@ -25,9 +25,10 @@ const (
 	maxIdempotencyRecordSize = MaxRequestSize + 64<<10
 )
 
-// storableCodes are the errors with which the execution of operations can end.
+// storableCodes are the errors with which the execution of operations can end, and that of a cancellation.
 var storableCodes = []onelogv1.ErrorCode{
 	onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW,
+	onelogv1.ErrorCode_ERROR_CODE_CANCELLED,
 }
 
 // validateImported checks a request whose first operation is imported.
@@ -104,7 +105,7 @@ func validateIdempotencyRecord(operation *onelogv1.Operation) *onelogv1.Error {
 // IsStorable reports whether the evaluation of a write can have produced response. Nodes
 // and clients act on the other codes and fields, so a stored result must not have them.
 func IsStorable(response *onelogv1.Response) bool {
-	if response.More || len(response.NextStartAfter) > 0 {
+	if response.More || len(response.NextStartAfter)+len(response.NextEndBefore) > 0 || response.Resolution != nil {
 		return false
 	}
 	switch failure := response.Error; response.Outcome {

@@ -35,7 +35,11 @@ func GetResultCharge(size int) int64 {
 
 // MayHaveLargeResults reports whether request can need more than SmallResultSize.
 func MayHaveLargeResults(request *onelogv1.Request) bool {
-	return request.Scan != nil || len(request.Operations)*ResultOverhead > SmallResultSize/2 || slices.ContainsFunc(request.Operations, CopiesValue)
+	return request.Scan != nil || len(request.Operations)*ResultOverhead > SmallResultSize/2 || slices.ContainsFunc(request.Operations, hasVariableResult)
+}
+
+func hasVariableResult(operation *onelogv1.Operation) bool {
+	return CopiesValue(operation) || operation.Type == Append || operation.Type == Resolve
 }
 
 // CopiesValue reports whether operation's result can have the key's value as bytes.

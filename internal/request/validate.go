@@ -17,6 +17,8 @@ const (
 	MaxValueSize          = 1 << 20
 	MaxOperationCount     = 128
 	MaxIdempotencyKeySize = 256
+	// AppendDigitCount digits follow the prefix in the key of an append.
+	AppendDigitCount = 20
 	// MaxExpectedVersionCount bounds Operation.expected_versions.
 	MaxExpectedVersionCount = 64
 	// MaxRequestSize bounds the sum of a request's keys, values and expected values.
@@ -50,7 +52,8 @@ func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) 
 	if failure != nil || HasIdentity(request) || IsRead(request) {
 		return slot, failure
 	}
-	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Condition != onelogv1.Condition_CONDITION_NONE || request.ImportPosition != nil {
+	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Type == Append ||
+		first.Condition != onelogv1.Condition_CONDITION_NONE || request.ImportPosition != nil {
 		return 0, NewMissingIdentityError()
 	}
 	return slot, nil
@@ -94,6 +97,9 @@ func validateFields(request *onelogv1.Request) (slot uint16, failure *onelogv1.E
 			return 0, newMisplacedImportError()
 		}
 		failure = validateOperation(operation, MaxValueSize)
+		if failure == nil && operation.Type == Resolve && (len(operations) > 1 || request.Idempotency == nil) {
+			failure = NewInvalidError("a resolve requires an idempotency key, and excludes other operations")
+		}
 		if failure == nil && index > 0 {
 			failure = validatePartition(operations[0].Key, operation.Key)
 		}
@@ -133,10 +139,20 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewTooLargeError("value size in bytes", len(operation.Value), valueLimit)
 	case len(operation.ExpectedValue) > MaxValueSize:
 		return NewTooLargeError("expected value size in bytes", len(operation.ExpectedValue), MaxValueSize)
-	case operation.Type < Get || operation.Type > Increment:
-		return NewInvalidError("operation type %d is not get, put, delete or increment", operation.Type)
-	case operation.Type != Put && (len(operation.Value) > 0 || operation.TtlMs != 0 || operation.ExpiresAtMs != 0):
-		return NewInvalidError("value, ttl_ms and expires_at_ms apply only to a put")
+	case operation.Type < Get || operation.Type > Resolve:
+		return NewInvalidError("operation type %d is not get, put, delete, increment, check, append or resolve", operation.Type)
+	case len(operation.Value) > 0 && operation.Type != Put && operation.Type != Append:
+		return NewInvalidError("value applies only to a put or append")
+	case operation.TtlMs != 0 && operation.Type != Put && operation.Type != Append && operation.Type != Increment:
+		return NewInvalidError("ttl_ms applies only to a put, append or increment")
+	case operation.ExpiresAtMs != 0 && operation.Type != Put:
+		return NewInvalidError("expires_at_ms applies only to a put")
+	case operation.OmitsResults && operation.Type != Resolve:
+		return NewInvalidError("omits_results applies only to a resolve")
+	case operation.Type == Append && len(operation.Key) > MaxKeySize-AppendDigitCount:
+		return NewTooLargeError("prefix size in bytes", len(operation.Key), MaxKeySize-AppendDigitCount)
+	case operation.Type == Append && !hasHashTag(operation.Key):
+		return NewInvalidError("append prefix %q contains no complete partition key, such as {acct:7}", operation.Key)
 	case operation.Type != Increment && (operation.Delta != 0 || operation.Min != nil || operation.Max != nil):
 		return NewInvalidError("delta, min and max apply only to an increment")
 	case operation.Min != nil && operation.Max != nil && *operation.Min > *operation.Max:
@@ -155,8 +171,11 @@ func validateCondition(operation *onelogv1.Operation) *onelogv1.Error {
 	switch condition := operation.Condition; {
 	case condition < onelogv1.Condition_CONDITION_NONE || condition > onelogv1.Condition_CONDITION_VERSION_NOT_IN:
 		return NewInvalidError("condition %d is unknown", condition)
-	case condition != onelogv1.Condition_CONDITION_NONE && operation.Type != Put && operation.Type != Delete:
-		return NewInvalidError("a condition applies only to a put or delete")
+	case condition == onelogv1.Condition_CONDITION_NONE && operation.Type == Check:
+		return NewInvalidError("a check requires a condition")
+	case condition != onelogv1.Condition_CONDITION_NONE && operation.Type != Put && operation.Type != Delete && operation.Type != Check &&
+		(operation.Type != Increment || condition != onelogv1.Condition_CONDITION_PRESENT):
+		return NewInvalidError("a condition applies only to a put, delete or check, and if_present also to an increment")
 	case condition != onelogv1.Condition_CONDITION_VERSION && operation.ExpectedVersion != 0:
 		return NewInvalidError("expected_version requires CONDITION_VERSION")
 	case condition != onelogv1.Condition_CONDITION_VALUE && len(operation.ExpectedValue) > 0:
@@ -209,7 +228,6 @@ func validateConsistency(consistency onelogv1.Consistency) *onelogv1.Error {
 
 func validateScan(request *onelogv1.Request) (uint16, *onelogv1.Error) {
 	scan := request.Scan
-	_, hasTag := keyspace.FindHashTag(scan.Prefix)
 	switch {
 	case len(request.Operations) > 0 || request.Consistency != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE:
 		return 0, NewInvalidError("a scan excludes the request's operations and consistency")
@@ -217,10 +235,18 @@ func validateScan(request *onelogv1.Request) (uint16, *onelogv1.Error) {
 		return 0, NewTooLargeError("prefix size in bytes", len(scan.Prefix), MaxKeySize)
 	case len(scan.StartAfter) > MaxKeySize:
 		return 0, NewTooLargeError("start_after size in bytes", len(scan.StartAfter), MaxKeySize)
-	case !hasTag:
+	// Response.next_end_before can be the successor of the longest key.
+	case len(scan.EndBefore) > MaxKeySize+1:
+		return 0, NewTooLargeError("end_before size in bytes", len(scan.EndBefore), MaxKeySize+1)
+	case !hasHashTag(scan.Prefix):
 		return 0, NewInvalidError("scan prefix %q contains no complete partition key, such as {acct:7}", scan.Prefix)
 	case scan.Limit > MaxScanLimit:
 		return 0, NewTooLargeError("scan limit", int(scan.Limit), MaxScanLimit)
 	}
 	return keyspace.GetSlot(scan.Prefix), validateConsistency(scan.Consistency)
+}
+
+func hasHashTag(prefix []byte) bool {
+	_, found := keyspace.FindHashTag(prefix)
+	return found
 }

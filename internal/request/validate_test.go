@@ -50,7 +50,7 @@ func TestValidate_RefusesFieldsThatDoNotFit(t *testing.T) {
 		"100 years":                 func(_ *onelogv1.Request, o *onelogv1.Operation) { o.TtlMs = math.MaxUint64 },
 		"expires_at_ms 184":         func(_ *onelogv1.Request, o *onelogv1.Operation) { o.ExpiresAtMs = math.MaxUint64 },
 		"condition -1":              func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Condition = -1 },
-		"a put or delete":           func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type, o.Condition = request.Get, 1 },
+		"a put, delete or check":    func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type, o.Condition = request.Get, 1 },
 		"CONDITION_VERSION":         func(_ *onelogv1.Request, o *onelogv1.Operation) { o.ExpectedVersion = 1 },
 		"CONDITION_VALUE":           func(_ *onelogv1.Request, o *onelogv1.Operation) { o.ExpectedValue = o.Key },
 		"needs an identity":         func(r *onelogv1.Request, _ *onelogv1.Operation) { r.Operations = slices.Repeat(r.Operations, 2) },

@@ -237,7 +237,7 @@ func KeepUnknown(response *onelogv1.Response) {
 	}
 	switch response.GetError().GetCode() {
 	case onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER, onelogv1.ErrorCode_ERROR_CODE_OVERFLOW,
-		onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH:
+		onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE, onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH, onelogv1.ErrorCode_ERROR_CODE_CANCELLED:
 	default:
 		if response.Outcome == request.NotApplied {
 			response.Outcome = request.Unknown

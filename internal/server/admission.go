@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
@@ -88,9 +89,13 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 	if failure == nil && e.batch.view == nil {
 		failure = newNotJoinedError()
 	}
+	if failure == nil {
+		failure = request.CheckFormatVersion(e.message, format.GetVersion(e.batch.view.topology))
+	}
 	if failure != nil {
 		return failure
 	}
+	e.batch.principal.RestrictResolve(e.message)
 	e.shard = keyspace.GetShard(slot, e.batch.view.getShardCount())
 	e.batch.bindSession(e.message.Session)
 	return e.dateRequest(now)

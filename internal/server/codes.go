@@ -21,6 +21,7 @@ var refusalCodes = map[onelogv1.ErrorCode]statusCodes{
 	onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER:          {codes.FailedPrecondition, http.StatusBadRequest},
 	onelogv1.ErrorCode_ERROR_CODE_OVERFLOW:             {codes.OutOfRange, http.StatusBadRequest},
 	onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH: {codes.AlreadyExists, http.StatusUnprocessableEntity},
+	onelogv1.ErrorCode_ERROR_CODE_CANCELLED:            {codes.Aborted, http.StatusConflict},
 	onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED:    {codes.PermissionDenied, http.StatusForbidden},
 	onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:           {codes.ResourceExhausted, http.StatusTooManyRequests},
 }

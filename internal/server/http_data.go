@@ -45,8 +45,10 @@ var routes = []route{
 	{http.MethodDelete, recordPath, nil, 0, decodeDelete, writeResult},
 	{http.MethodPost, "/v1/increment/", nil, 4 << 10, decodeIncrement, writeResult},
 	{http.MethodPost, "/v1/cas/", nil, jsonapi.MaxDocumentSize, decodeCompareAndSet, writeResult},
+	{http.MethodPost, "/v1/append/", []string{"ttl"}, request.MaxValueSize, decodeAppend, writeResult},
+	{http.MethodPost, "/v1/resolve/", nil, 0, decodeResolve, writeResolution},
 	{http.MethodPost, "/v1/txn", nil, jsonapi.MaxDocumentSize, decodeTransaction, writeTransaction},
-	{http.MethodGet, "/v1/scan", []string{"prefix", "start_after", "limit", "consistency", "allow_empty"}, 0, decodeScan, writePage},
+	{http.MethodGet, "/v1/scan", []string{"prefix", "start_after", "end_before", "reverse", "limit", "consistency", "allow_empty"}, 0, decodeScan, writePage},
 }
 
 // findRoute returns the route of a request, or else the methods of its path.
@@ -119,6 +121,9 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 	if size := request.GetResultSize(response); size > request.SmallResultSize {
 		w = largeReplyWriter{ResponseWriter: w, stallTimer: call.connection.newStallTimer(), resultSize: size}
 	}
+	if response.IsReplayed {
+		w.Header().Set("Idempotent-Replayed", "true")
+	}
 	if response.Outcome == request.Applied {
 		route.encode(w, r, message, response)
 	} else {
@@ -181,6 +186,10 @@ func writeResult(w http.ResponseWriter, _ *http.Request, message *onelogv1.Reque
 
 func writeTransaction(w http.ResponseWriter, _ *http.Request, message *onelogv1.Request, response *onelogv1.Response) {
 	writeJSON(w, http.StatusOK, jsonapi.NewTransaction(message, response))
+}
+
+func writeResolution(w http.ResponseWriter, _ *http.Request, _ *onelogv1.Request, response *onelogv1.Response) {
+	writeJSON(w, http.StatusOK, jsonapi.NewResolution(response))
 }
 
 func writePage(w http.ResponseWriter, _ *http.Request, _ *onelogv1.Request, response *onelogv1.Response) {

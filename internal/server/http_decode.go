@@ -97,19 +97,38 @@ func decodeScan(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	if err != nil {
 		return nil, request.NewInvalidError("limit %.40q is not an integer from 0 to %d", input.query.Get("limit"), request.MaxScanLimit)
 	}
-	allowEmpty, err := strconv.ParseBool(cmp.Or(input.query.Get("allow_empty"), "false"))
-	if err != nil {
-		return nil, request.NewInvalidError("allow_empty %.40q is neither true nor false", input.query.Get("allow_empty"))
-	}
+	allowEmpty, allowEmptyFailure := input.parseBool("allow_empty")
+	reverse, reverseFailure := input.parseBool("reverse")
 	consistency, failure := input.parseConsistency()
 	return &onelogv1.Request{Scan: &onelogv1.ScanRequest{
 		Prefix: []byte(input.query.Get("prefix")), StartAfter: []byte(input.query.Get("start_after")), Limit: uint32(limit), Consistency: consistency,
-		AllowEmpty: allowEmpty,
-	}}, failure
+		AllowEmpty: allowEmpty, Reverse: reverse, EndBefore: []byte(input.query.Get("end_before")),
+	}}, cmp.Or(allowEmptyFailure, reverseFailure, failure)
+}
+
+func (i httpInput) parseBool(name string) (bool, *onelogv1.Error) {
+	value, err := strconv.ParseBool(cmp.Or(i.query.Get(name), "false"))
+	if err != nil {
+		return false, request.NewInvalidError("%s %.40q is neither true nor false", name, i.query.Get(name))
+	}
+	return value, nil
 }
 
 func decodePut(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
-	operation := &onelogv1.Operation{Type: request.Put, Key: input.key, Value: input.body}
+	return decodeValueWrite(request.Put, input)
+}
+
+func decodeAppend(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
+	return decodeValueWrite(request.Append, input)
+}
+
+func decodeResolve(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
+	return input.newWrite(nil, &onelogv1.Operation{Type: request.Resolve, Key: input.key})
+}
+
+// decodeValueWrite decodes an operation whose value is the body.
+func decodeValueWrite(operationType onelogv1.OperationType, input httpInput) (*onelogv1.Request, *onelogv1.Error) {
+	operation := &onelogv1.Operation{Type: operationType, Key: input.key, Value: input.body}
 	input.addCondition(operation)
 	var failure *onelogv1.Error
 	if input.query.Has("ttl") {

@@ -60,6 +60,14 @@ func (k kvService) Scan(ctx context.Context, in *onelogv1.ScanRequest) (*onelogv
 	return k.executeRequest(ctx, &onelogv1.Request{Scan: in})
 }
 
+func (k kvService) Append(ctx context.Context, in *onelogv1.AppendRequest) (*onelogv1.Response, error) {
+	return k.executeWrite(ctx, in, &onelogv1.Operation{Type: request.Append, Key: in.Prefix, Value: in.Value, TtlMs: in.TtlMs})
+}
+
+func (k kvService) Resolve(ctx context.Context, in *onelogv1.ResolveRequest) (*onelogv1.Response, error) {
+	return k.executeRequest(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resolve, Key: in.Key}}, Idempotency: in.Idempotency})
+}
+
 func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
 	topology := k.server.config.Node.LoadTopology()
 	if topology == nil {

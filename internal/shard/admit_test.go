@@ -203,9 +203,13 @@ func TestSubmitTask_GivesRetriesTheResponseOfTheirPendingOriginal(t *testing.T) 
 	responses := g.hosts[1].responses
 	require.Len(t, responses, 3)
 	require.Equal(t, request.Applied, responses[0].Outcome)
-	for _, response := range responses[1:] {
-		require.NotSame(t, responses[0], response)
-		require.True(t, responses[0].EqualVT(response))
+	// The original ends last.
+	for _, response := range responses[:2] {
+		require.NotSame(t, responses[2], response)
+		require.False(t, responses[2].IsReplayed)
+		expected := responses[2].CloneVT()
+		expected.IsReplayed = true
+		require.True(t, expected.EqualVT(response))
 	}
 
 	g.runTasks(leader, testQuotaBytes)

@@ -82,7 +82,9 @@ func (s *Shard) finishRetries(original *Task, response *onelogv1.Response) {
 		retry := original.nextRetry
 		original.nextRetry, retry.nextRetry = retry.nextRetry, nil
 		if retry.ReserveResponse(response) {
-			s.finishTask(retry, response.CloneVT())
+			repeated := response.CloneVT()
+			repeated.IsReplayed = response.IsReplayed || request.IsStorable(response) && response.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_CANCELLED
+			s.finishTask(retry, repeated)
 		} else {
 			s.finishTask(retry, retry.NewMemoryRefusal())
 		}

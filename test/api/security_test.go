@@ -172,6 +172,8 @@ func (c secureCluster) testPrefixRoles(t *testing.T) {
 			json      string
 		}{
 			{roles.canRead, &onelogv1.Operation{Type: request.Get}, `"get": {"key": "{a}/n"}`},
+			{roles.canRead, &onelogv1.Operation{Type: request.Check, Condition: onelogv1.Condition_CONDITION_ABSENT}, `"check": {"key": "{a}/n", "if_absent": true}`},
+			{roles.canWrite, &onelogv1.Operation{Type: request.Append}, `"append": {"prefix": "{a}/n", "value": ""}`},
 			{roles.canWrite, &onelogv1.Operation{Type: request.Delete}, `"delete": {"key": "{a}/n"}`},
 			{roles.canRead && roles.canWrite, &onelogv1.Operation{Type: request.Increment}, `"increment": {"key": "{a}/n", "delta": 0}`},
 			{roles.canRead && roles.canWrite, &onelogv1.Operation{Type: request.Delete, Condition: onelogv1.Condition_CONDITION_VERSION}, `"delete": {"key": "{a}/n", "if_version": 0}`},
@@ -225,6 +227,13 @@ func (c secureCluster) testStoredReplies(t *testing.T) {
 		newRefusalCheck(t, codes.PermissionDenied, "no read permission")(transact("writer", stored))
 		stored.Operations = otherOperations
 		newRefusalCheck(t, codes.AlreadyExists, "idempotency key")(transact("other", stored))
+
+		resolve := func(name, key string, expectedStatus int) string {
+			return s.newHTTPClient(c.loadConfig(t, name)).RequireStatus(t, expectedStatus, "POST", "/v1/resolve/"+key, "", identityHeader, "stored").Body
+		}
+		require.Contains(t, resolve("admin", "{a}", 200), secretValue)
+		require.JSONEq(t, `{"outcome": "applied", "results": []}`, resolve("other", "{a}x", 200))
+		resolve("reader", "{a}/secret", 403)
 	}
 }
 

@@ -58,7 +58,10 @@ func (w *incrementWriter) repeatRequests(ctx context.Context, store *client.Clie
 		if !request.HasIdentity(message) {
 			continue
 		}
-		if response := store.Do(ctx, message.CloneVT()); !response.EqualVT(w.responses[index]) {
+		response := store.Do(ctx, message.CloneVT())
+		// Only this flag tells a repeat from the first result.
+		response.IsReplayed = w.responses[index].IsReplayed
+		if !response.EqualVT(w.responses[index]) {
 			return fmt.Errorf("retry of %v returned %v, expected %v", message, response, w.responses[index])
 		}
 	}

@@ -120,10 +120,10 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 				"importing a version or an idempotency record requires an administrator certificate, and %q is not one", p.Name)
 		}
 		var failure *onelogv1.Error
-		if operation.Type != request.Get {
+		if !request.IsReadOperation(operation) {
 			failure = p.checkPrefix(roleWrite, p.WritePrefixes, operation.Key)
 		}
-		if failure == nil && (request.RevealsValue(operation) || len(operation.ExpectedVersions) > 0) {
+		if failure == nil && (operation.Type == request.Check || request.RevealsValue(operation) || len(operation.ExpectedVersions) > 0) {
 			failure = p.checkPrefix(roleRead, p.ReadPrefixes, operation.Key)
 		}
 		if failure != nil {
@@ -131,6 +131,14 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		}
 	}
 	return nil
+}
+
+// RestrictResolve limits a resolve to the outcome, unless the principal may read every key. A stored result does
+// not name its keys, and any text can precede their partition key, so no other prefix covers them.
+func (p *Principal) RestrictResolve(message *onelogv1.Request) {
+	if len(message.Operations) == 1 && message.Operations[0].Type == request.Resolve && !p.IsPrivileged() && !slices.Contains(p.ReadPrefixes, "") {
+		message.Operations[0].OmitsResults = true
+	}
 }
 
 func (p *Principal) checkPrefix(role string, prefixes []string, key []byte) *onelogv1.Error {

@@ -2,15 +2,19 @@ package engine
 
 import "github.com/cockroachdb/pebble/v2"
 
-// tableCursor reads the keys of the tables in ascending order, deleted ones included.
+// tableCursor reads the keys of the tables in either order, deleted ones included.
 //
 // One call of Pebble's Next passes any number of tombstones. Pebble compares each
 // key with the limit before it shows the key to SkipPoint, so a SkipPoint that
 // lowers the limit makes Next pause after one key.
+//
+// Prev pauses after a tombstone, which a newer version of the same key can still follow. A reverse
+// cursor then shows the successor of that key as deleted, because it has passed all keys from there on.
 type tableCursor struct {
-	iterator *pebble.Iterator
-	state    pebble.IterValidityState
-	limit    [3]byte
+	iterator  *pebble.Iterator
+	state     pebble.IterValidityState
+	limit     [3]byte
+	isReverse bool
 	// key is the last one that Pebble has shown to observeKey.
 	key []byte
 }
@@ -21,17 +25,37 @@ var maxLimit = [3]byte{0xFF, 0xFF, 0xFF}
 // observeKey is the iterator's SkipPoint. It skips nothing.
 func (c *tableCursor) observeKey(key []byte) bool {
 	c.key, c.limit = append(c.key[:0], key...), [3]byte{}
+	if c.isReverse {
+		c.limit = maxLimit
+	}
 	return false
 }
 
-func (c *tableCursor) seekKey(key []byte) {
+// seekFirstKey moves to the first key of [lower, upper) in the cursor's order.
+func (c *tableCursor) seekFirstKey(lower, upper []byte) {
+	if c.isReverse {
+		c.limit = [3]byte{}
+		c.setReverseState(c.iterator.SeekLTWithLimit(upper, c.limit[:]))
+		return
+	}
 	c.limit = maxLimit
-	c.state = c.iterator.SeekGEWithLimit(key, c.limit[:])
+	c.state = c.iterator.SeekGEWithLimit(lower, c.limit[:])
 }
 
 func (c *tableCursor) advanceKey() {
+	if c.isReverse {
+		c.limit = [3]byte{}
+		c.setReverseState(c.iterator.PrevWithLimit(c.limit[:]))
+		return
+	}
 	c.limit = maxLimit
 	c.state = c.iterator.NextWithLimit(c.limit[:])
+}
+
+func (c *tableCursor) setReverseState(state pebble.IterValidityState) {
+	if c.state = state; state == pebble.IterAtLimit {
+		c.key = append(c.key, 0)
+	}
 }
 
 // hasKey is false at the end and after an error.

@@ -133,7 +133,7 @@ func collectRecords(view *View, shardTime uint64) (map[string]string, error) {
 	records, lastKey := map[string]string{}, ""
 	var orderErr error
 	err := view.Walk(shardtime.Time{Deadline: shardTime}, func(key, record []byte) bool {
-		if string(key) <= lastKey {
+		if lastKey != "" && view.order.compareKeys(key, []byte(lastKey)) <= 0 {
 			orderErr = fmt.Errorf("key %q follows %q", key, lastKey)
 		}
 		lastKey = string(key)

@@ -83,6 +83,13 @@ func TestEngine_MatchesModel(t *testing.T) {
 						value = nil
 					}
 					require.Equal(t, models[shard].records[string(key)], string(value))
+					upper := makeKey(testSpans[shard], number+5)
+					firstKey, err := reader.FindFirstKey(key, upper)
+					require.NoError(t, err)
+					require.True(t, string(firstKey) >= string(key) && string(firstKey) <= string(upper))
+					for stored := range models[shard].records {
+						require.False(t, stored >= string(key) && stored < string(firstKey), "key %q precedes the first key %q", stored, firstKey)
+					}
 				}
 				require.NoError(t, reader.Close())
 			},
@@ -98,6 +105,9 @@ func TestEngine_MatchesModel(t *testing.T) {
 				lower, upper := makeKey(span, first), makeKey(span, first+rapid.IntRange(0, modelKeyCount).Draw(t, "count"))
 				view, err := engine.NewView(lower, upper, makeTable(newer), nil, makeTable(older))
 				require.NoError(t, err)
+				if rapid.Bool().Draw(t, "reverse") {
+					view.Reverse()
+				}
 				expected := model.applyRecords(older, 0).applyRecords(newer, elapsedGenerator.Draw(t, "elapsed"))
 				maps.DeleteFunc(expected.records, func(key, _ string) bool { return key < string(lower) || key >= string(upper) })
 				checkView = func() {

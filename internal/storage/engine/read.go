@@ -113,6 +113,27 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	return value, nil
 }
 
+// FindFirstKey returns a key in [lower, upper] below which that range has no record. It may lack one itself.
+// The range is within one slot.
+func (r *Reader) FindFirstKey(lower, upper []byte) ([]byte, error) {
+	err := r.beginCall()
+	if err != nil {
+		return nil, err
+	}
+	defer r.engine.calls.Done()
+	if lost := r.findLostRange(lower); lost != nil && lost.containsKey(lower) {
+		return nil, newLostRangeError(lost)
+	} else if lost != nil && bytes.Compare(lost.first, upper) < 0 {
+		upper = lost.first
+	}
+	// A filter would have answered most of these lookups.
+	r.engine.countMiss(r.engine.findShard(lower))
+	if r.iterator.SeekGEWithLimit(lower, upper) == pebble.IterValid && bytes.Compare(r.iterator.Key(), upper) < 0 {
+		return bytes.Clone(r.iterator.Key()), nil
+	}
+	return upper, r.engine.checkError(r.iterator.Error())
+}
+
 // findValue chooses between Pebble's two lookups. DB.Get stops at the newest
 // version but skips the Bloom filters of the last level, so it suits a key that
 // is likely to exist. It reads the current tables, which equal the reader's if
@@ -147,11 +168,12 @@ const (
 )
 
 // View is a key range of the tables and of memtables at its creation. It is read
-// once, in ascending key order, by one goroutine at a time.
+// once, in ascending key order unless Reverse is called, by one goroutine at a time.
 type View struct {
 	pinnedIterator
 	lower, upper []byte
 	snapshots    []memtable.Snapshot
+	order        keyOrder
 
 	// The first step positions the cursors.
 	isStarted       bool
@@ -181,6 +203,9 @@ func (e *Engine) NewView(lower, upper []byte, tables ...*memtable.Table) (*View,
 	return view, nil
 }
 
+// Reverse makes the walk descend. It precedes the first step.
+func (v *View) Reverse() { v.order, v.tableCursor.isReverse = descending, true }
+
 // Walk visits the records that are live at shardTime, until visit returns false.
 // The arguments are valid during the call only.
 func (v *View) Walk(shardTime shardtime.Time, visit func(key, record []byte) bool) error {
@@ -199,17 +224,15 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		return nil, err
 	}
 	defer v.engine.calls.Done()
-	tables, lost := &v.tableCursor, v.findLostRange(v.lower)
-	if lost != nil && bytes.Compare(lost.first, v.upper) >= 0 {
-		lost = nil
-	}
+	tables := &v.tableCursor
+	lost, firstLostKey := v.findFirstLoss()
 	maxBlockBytes := tables.getBlockBytes() + maxStepBlockBytes
 	if !v.isStarted {
 		v.isStarted = true
 		for _, snapshot := range v.snapshots {
 			v.memtableCursors = snapshot.AppendCursors(v.memtableCursors, v.lower, v.upper)
 		}
-		tables.seekKey(v.lower)
+		tables.seekFirstKey(v.lower, v.upper)
 	}
 	for deadCount := 0; lastKey == nil; {
 		if v.engine.ctx.Err() != nil {
@@ -219,13 +242,13 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		if err := v.iterator.Error(); err != nil {
 			return nil, v.engine.checkError(err)
 		}
-		key, value := findLowestEntry(v.memtableCursors)
-		// order is negative if the tables have the lowest key, and positive if only a memtable has it.
+		key, value := v.order.findNextEntry(v.memtableCursors)
+		// order is negative if the tables have the next key, and positive if only a memtable has it.
 		order := 1
 		if tables.hasKey() && key == nil {
 			order = -1
 		} else if tables.hasKey() {
-			order = bytes.Compare(tables.key, key)
+			order = v.order.compareKeys(tables.key, key)
 		}
 		switch {
 		case order < 0:
@@ -234,9 +257,9 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 			}
 			key = tables.key
 		case key != nil:
-			advanceCursors(v.memtableCursors, key)
+			v.order.advanceCursors(v.memtableCursors, key)
 		}
-		if lost != nil && (key == nil || bytes.Compare(key, lost.first) >= 0) {
+		if lost != nil && (key == nil || v.order.compareKeys(key, firstLostKey) >= 0) {
 			return nil, newLostRangeError(lost)
 		} else if key == nil {
 			return nil, nil
@@ -245,7 +268,9 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 			if !visit(key, value) {
 				return nil, nil
 			}
-		} else if deadCount++; deadCount == maxStepDeadCount || order <= 0 && tables.getBlockBytes() > maxBlockBytes {
+		} else if deadCount++; (deadCount >= maxStepDeadCount || order <= 0 && tables.getBlockBytes() > maxBlockBytes) &&
+			!bytes.Equal(key, v.upper) {
+			// A reverse cursor can show the upper bound, from which a caller would repeat the same step.
 			lastKey = bytes.Clone(key)
 		}
 		if order <= 0 {
@@ -259,30 +284,19 @@ func isStateKey(key []byte) bool {
 	return len(key) == keyspace.PrefixSize && keyspace.GetKind(key) == keyspace.KindState
 }
 
-// findLowestEntry returns the lowest key of the cursors and its value in the
-// first cursor that has it, or nil if all are exhausted.
-func findLowestEntry(cursors []memtable.Cursor) (lowestKey, lowestValue []byte) {
-	for index := range cursors {
-		cursor := &cursors[index]
-		if cursor.GetCount() == 0 {
-			continue
-		}
-		if key, value := cursor.GetEntry(); lowestKey == nil || bytes.Compare(key, lowestKey) < 0 {
-			lowestKey, lowestValue = key, value
-		}
-	}
-	return lowestKey, lowestValue
-}
-
-// advanceCursors advances every cursor that is at key.
-func advanceCursors(cursors []memtable.Cursor, key []byte) {
-	for index := range cursors {
-		cursor := &cursors[index]
-		if cursor.GetCount() == 0 {
-			continue
-		}
-		if current, _ := cursor.GetEntry(); bytes.Equal(current, key) {
-			cursor.Advance()
+// findFirstLoss returns the lost range that the walk reaches first, or nil, and the key at which it does.
+func (v *View) findFirstLoss() (found *keyRange, firstKey []byte) {
+	for _, ranges := range v.lostRanges {
+		for index, lost := range ranges {
+			key := lost.first
+			if v.order == descending {
+				key = lost.last
+			}
+			overlaps := bytes.Compare(v.lower, lost.last) <= 0 && bytes.Compare(lost.first, v.upper) < 0
+			if overlaps && (found == nil || v.order.compareKeys(key, firstKey) < 0) {
+				found, firstKey = &ranges[index], key
+			}
 		}
 	}
+	return found, firstKey
 }

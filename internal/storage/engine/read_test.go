@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"maps"
 	"testing"
 
@@ -28,6 +29,50 @@ func walkSteps(t *testing.T, engine *Engine, shardTime uint64, table *memtable.T
 		require.True(t, lastKey == nil || string(lastKey) > highestKey, "step ends at %q, after %q", lastKey, highestKey)
 	}
 	return records, stepCount
+}
+
+// walkReversePages is walkSteps in descending order, with a new view for each step, as the pages of a scan have.
+func walkReversePages(t *testing.T, engine *Engine, shardTime uint64, table *memtable.Table) (records map[string]string, stepCount int) {
+	records = map[string]string{}
+	for upper := testSpans[0].End; upper != nil; stepCount++ {
+		view, err := engine.NewView(testSpans[0].Start, upper, table)
+		require.NoError(t, err)
+		view.Reverse()
+		lowestKey := string(upper)
+		upper, err = view.WalkStep(shardtime.Time{Deadline: shardTime}, func(key, record []byte) bool {
+			require.Less(t, string(key), lowestKey)
+			lowestKey, records[string(key)] = string(key), string(record)
+			return true
+		})
+		require.NoError(t, errors.Join(err, view.Close()))
+		require.True(t, upper == nil || string(upper) <= lowestKey, "step ends at %q, after %q", upper, lowestKey)
+	}
+	return records, stepCount
+}
+
+func TestWalkStep_ReadsAsManyBlocksForTheLastKeysOfAnyRange(t *testing.T) {
+	measureBlockBytes := func(recordCount int) uint64 {
+		engine, err := Open(makeOptions(simdisk.New(1), &callbackLog{}))
+		require.NoError(t, err)
+		defer engine.Close()
+		records := map[string]string{}
+		for number := range recordCount {
+			records[string(makeKey(testSpans[0], number))] = string(makeRecord(1, 0, 40))
+		}
+		require.NoError(t, flushRecords(engine, testSpans[0], records, shardModel{}.applyRecords(records, 1)))
+		view, err := engine.NewView(testSpans[0].Start, testSpans[0].End)
+		require.NoError(t, err)
+		defer view.Close()
+		view.Reverse()
+		visitedCount := 0
+		require.NoError(t, view.Walk(shardtime.Time{}, func(_, _ []byte) bool {
+			visitedCount++
+			return visitedCount < 50
+		}))
+		require.Equal(t, 50, visitedCount)
+		return view.tableCursor.getBlockBytes()
+	}
+	require.LessOrEqual(t, measureBlockBytes(100_000), 3*measureBlockBytes(1000))
 }
 
 func TestWalkStep_PassesBoundedAmountOfDeadRecordsAndOmitsNoLiveOne(t *testing.T) {
@@ -72,6 +117,10 @@ func TestWalkStep_PassesBoundedAmountOfDeadRecordsAndOmitsNoLiveOne(t *testing.T
 			require.Len(t, expected, 3)
 			require.True(t, maps.Equal(expected, actual), "%d records, expected 3", len(actual))
 			require.Equal(t, test.expectedStepCount, stepCount)
+			actual, stepCount = walkReversePages(t, engine, expiresAt, table)
+			require.True(t, maps.Equal(expected, actual), "%d records in reverse, expected 3", len(actual))
+			require.GreaterOrEqual(t, stepCount, test.expectedStepCount)
+			require.LessOrEqual(t, stepCount, 2*test.expectedStepCount)
 		})
 	}
 }

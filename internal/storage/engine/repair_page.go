@@ -100,7 +100,7 @@ func addPageEntries(page *nodev1.RepairPage, view *View, tables *salvageMerger, 
 	}
 	shardTime := shardtime.FromState(page.State)
 	for size := 0; size < maxSize; {
-		key, value := findLowestEntry(cursors)
+		key, value := ascending.findNextEntry(cursors)
 		isInTables := tables.key != nil && (key == nil || bytes.Compare(tables.key, key) < 0)
 		if isInTables {
 			key, value = tables.key, tables.value
@@ -113,7 +113,7 @@ func addPageEntries(page *nodev1.RepairPage, view *View, tables *salvageMerger, 
 			entry.Record = bytes.Clone(value)
 		}
 		page.Entries, size = append(page.Entries, entry), size+entry.SizeVT()
-		if advanceCursors(cursors, entry.Key); bytes.Equal(tables.key, entry.Key) {
+		if ascending.advanceCursors(cursors, entry.Key); bytes.Equal(tables.key, entry.Key) {
 			if err := tables.advanceKey(); err != nil {
 				return err
 			}

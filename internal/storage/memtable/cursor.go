@@ -66,6 +66,15 @@ func (c *Cursor) GetEntry() (key, value []byte) {
 // Advance moves to the next key. GetCount must be positive.
 func (c *Cursor) Advance() { c.references = c.references[1:] }
 
+// GetLastEntry returns the highest remaining key and its value. GetCount must be positive.
+func (c *Cursor) GetLastEntry() (key, value []byte) {
+	entry := c.chunks.getEntry(c.references[len(c.references)-1])
+	return getKey(entry), getValue(entry)
+}
+
+// DropLast removes the highest remaining key. GetCount must be positive.
+func (c *Cursor) DropLast() { c.references = c.references[:len(c.references)-1] }
+
 // sortItems sorts items whose keys are equal before offset and whose digits
 // hold the 8 bytes at offset. Items with equal digits are sorted on the next 8.
 func (a arena) sortItems(items []sortItem, offset int) {

@@ -205,7 +205,7 @@ func (w *Workload) attemptCall(ctx context.Context, current *worker, call *Call)
 	defer cancel()
 	callTime := w.takeTimestamp()
 	response := w.config.Clients[current.random.IntN(len(w.config.Clients))].Do(ctx, call.Request.CloneVT()).CloneVT()
-	response.Id = 0
+	response.Id, response.IsReplayed = 0, false
 	call.Attempts = append(call.Attempts, Attempt{callTime, w.takeTimestamp(), response})
 	if !isDefinite(response) {
 		time.Sleep(failureBackoff)

@@ -145,6 +145,15 @@ const (
 	OperationType_OPERATION_TYPE_PUT       OperationType = 2
 	OperationType_OPERATION_TYPE_DELETE    OperationType = 3
 	OperationType_OPERATION_TYPE_INCREMENT OperationType = 4
+	// The following need format version 5.
+	// Requires a condition, and changes nothing.
+	OperationType_OPERATION_TYPE_CHECK OperationType = 5
+	// The key is a prefix with a complete partition key. Creates a record under the prefix plus
+	// the record's version in 20 decimal digits. It never replaces a record.
+	OperationType_OPERATION_TYPE_APPEND OperationType = 6
+	// A request's only operation, on any key of the partition. Returns the first result of
+	// Request.idempotency in Response.resolution, or else cancels that identity.
+	OperationType_OPERATION_TYPE_RESOLVE OperationType = 7
 )
 
 // Enum value maps for OperationType.
@@ -155,6 +164,9 @@ var (
 		2: "OPERATION_TYPE_PUT",
 		3: "OPERATION_TYPE_DELETE",
 		4: "OPERATION_TYPE_INCREMENT",
+		5: "OPERATION_TYPE_CHECK",
+		6: "OPERATION_TYPE_APPEND",
+		7: "OPERATION_TYPE_RESOLVE",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED": 0,
@@ -162,6 +174,9 @@ var (
 		"OPERATION_TYPE_PUT":         2,
 		"OPERATION_TYPE_DELETE":      3,
 		"OPERATION_TYPE_INCREMENT":   4,
+		"OPERATION_TYPE_CHECK":       5,
+		"OPERATION_TYPE_APPEND":      6,
+		"OPERATION_TYPE_RESOLVE":     7,
 	}
 )
 
@@ -270,6 +285,8 @@ const (
 	ErrorCode_ERROR_CODE_TIMEOUT     ErrorCode = 11
 	// Only for a request with max_result_size: retry with Error.required_result_size.
 	ErrorCode_ERROR_CODE_RESULT_LIMIT ErrorCode = 12
+	// Final: a resolve has cancelled the idempotency key.
+	ErrorCode_ERROR_CODE_CANCELLED ErrorCode = 13
 )
 
 // Enum value maps for ErrorCode.
@@ -288,6 +305,7 @@ var (
 		10: "ERROR_CODE_OVERLOADED",
 		11: "ERROR_CODE_TIMEOUT",
 		12: "ERROR_CODE_RESULT_LIMIT",
+		13: "ERROR_CODE_CANCELLED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":          0,
@@ -303,6 +321,7 @@ var (
 		"ERROR_CODE_OVERLOADED":           10,
 		"ERROR_CODE_TIMEOUT":              11,
 		"ERROR_CODE_RESULT_LIMIT":         12,
+		"ERROR_CODE_CANCELLED":            13,
 	}
 )
 
@@ -447,12 +466,13 @@ type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Type  OperationType          `protobuf:"varint,1,opt,name=type,proto3,enum=onelog.v1.OperationType" json:"type,omitempty"`
 	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// Put only.
+	// Put and append only.
 	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	// Put only: lifetime in milliseconds. 0 means no expiry.
+	// Put, append, and an increment that creates its key: lifetime in milliseconds. 0 means no expiry.
 	TtlMs uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Put only, instead of ttl_ms: expiry in Unix milliseconds.
-	ExpiresAtMs     uint64    `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// Put, delete and check. An increment takes only CONDITION_PRESENT.
 	Condition       Condition `protobuf:"varint,6,opt,name=condition,proto3,enum=onelog.v1.Condition" json:"condition,omitempty"`
 	ExpectedVersion uint64    `protobuf:"varint,7,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	ExpectedValue   []byte    `protobuf:"bytes,8,opt,name=expected_value,json=expectedValue,proto3" json:"expected_value,omitempty"`
@@ -464,8 +484,10 @@ type Operation struct {
 	Imported *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
 	// 1 to 64 versions. Version 0 means absent.
 	ExpectedVersions []uint64 `protobuf:"fixed64,13,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Resolve only: returns no results. A node sets it for a caller that may not read every key.
+	OmitsResults  bool `protobuf:"varint,14,opt,name=omits_results,json=omitsResults,proto3" json:"omits_results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -587,6 +609,13 @@ func (x *Operation) GetExpectedVersions() []uint64 {
 		return x.ExpectedVersions
 	}
 	return nil
+}
+
+func (x *Operation) GetOmitsResults() bool {
+	if x != nil {
+		return x.OmitsResults
+	}
+	return false
 }
 
 // Imported makes a put restore a record that "onelog export" has read.
@@ -895,7 +924,13 @@ type ScanRequest struct {
 	Consistency Consistency `protobuf:"varint,4,opt,name=consistency,proto3,enum=onelog.v1.Consistency" json:"consistency,omitempty"`
 	// Lets a page end before its first record. Without it, one request reads any
 	// number of deleted or expired records until it finds a live one.
-	AllowEmpty    bool `protobuf:"varint,5,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowEmpty bool `protobuf:"varint,5,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// Returns the records in descending key order. This field and end_before need format version 5. An
+	// earlier release ignores both, so a caller that can reach one checks Response.is_ranged.
+	Reverse bool `protobuf:"varint,6,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// Returns only keys before this one. With reverse, it takes the previous page's
+	// next_end_before if it has one, and else its last key.
+	EndBefore     []byte `protobuf:"bytes,7,opt,name=end_before,json=endBefore,proto3" json:"end_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,8 +1000,22 @@ func (x *ScanRequest) GetAllowEmpty() bool {
 	return false
 }
 
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *ScanRequest) GetEndBefore() []byte {
+	if x != nil {
+		return x.EndBefore
+	}
+	return nil
+}
+
 // Request is a scan, or 1 to 128 operations on one partition key that take
-// effect atomically. A request with only gets is a read.
+// effect atomically. A request with only gets and checks is a read.
 type Request struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1366,7 +1415,7 @@ type Result struct {
 	Counter int64 `protobuf:"zigzag64,3,opt,name=counter,proto3" json:"counter,omitempty"`
 	// Get and scan: expiry in Unix milliseconds, or 0.
 	ExpiresAtMs uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	// Scan only.
+	// Scan and append.
 	Key           []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1456,8 +1505,16 @@ type Response struct {
 	// The response comes from an idempotency record whose retention had ended when the call started.
 	// An earlier attempt of the call that is still unanswered can execute once that record has expired.
 	IsPastRetention bool `protobuf:"varint,8,opt,name=is_past_retention,json=isPastRetention,proto3" json:"is_past_retention,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The response is the stored result of the idempotency key.
+	IsReplayed bool `protobuf:"varint,9,opt,name=is_replayed,json=isReplayed,proto3" json:"is_replayed,omitempty"`
+	// Replaces next_start_after in a reverse scan.
+	NextEndBefore []byte `protobuf:"bytes,10,opt,name=next_end_before,json=nextEndBefore,proto3" json:"next_end_before,omitempty"`
+	// Scan only: the node has applied reverse or end_before.
+	IsRanged bool `protobuf:"varint,11,opt,name=is_ranged,json=isRanged,proto3" json:"is_ranged,omitempty"`
+	// Set if a resolve is applied. results and failed_index are then those of the resolved request.
+	Resolution    *Resolution `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1546,6 +1603,89 @@ func (x *Response) GetIsPastRetention() bool {
 	return false
 }
 
+func (x *Response) GetIsReplayed() bool {
+	if x != nil {
+		return x.IsReplayed
+	}
+	return false
+}
+
+func (x *Response) GetNextEndBefore() []byte {
+	if x != nil {
+		return x.NextEndBefore
+	}
+	return nil
+}
+
+func (x *Response) GetIsRanged() bool {
+	if x != nil {
+		return x.IsRanged
+	}
+	return false
+}
+
+func (x *Response) GetResolution() *Resolution {
+	if x != nil {
+		return x.Resolution
+	}
+	return nil
+}
+
+// Resolution is the final outcome of an idempotency key.
+type Resolution struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Applied, condition failed, or not applied.
+	Outcome Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=onelog.v1.Outcome" json:"outcome,omitempty"`
+	// Not applied: ERROR_CODE_CANCELLED, or the error with which the request has ended.
+	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resolution) Reset() {
+	*x = Resolution{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resolution) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resolution) ProtoMessage() {}
+
+func (x *Resolution) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
+func (*Resolution) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Resolution) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *Resolution) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type RequestBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 16,384 requests with 65,536 operations in all.
@@ -1561,7 +1701,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1713,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1726,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1624,7 +1764,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1776,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1789,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1683,7 +1823,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1835,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1848,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1740,7 +1880,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1892,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1905,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -1830,7 +1970,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1982,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1995,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -1893,6 +2033,7 @@ func (x *DeleteRequest) GetSession() *Session {
 	return nil
 }
 
+// IncrementRequest has no condition and no TTL, which an earlier release would ignore. Transact takes both.
 type IncrementRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1907,7 +2048,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2060,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2073,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1995,7 +2136,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2148,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2161,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -2099,6 +2240,135 @@ func (*CompareAndSetRequest_ExpectedValue) isCompareAndSetRequest_Expected() {}
 
 func (*CompareAndSetRequest_ExpectedVersion) isCompareAndSetRequest_Expected() {}
 
+type AppendRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	TtlMs         uint64                 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Idempotency   *Idempotency           `protobuf:"bytes,4,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
+	Session       *Session               `protobuf:"bytes,5,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendRequest) Reset() {
+	*x = AppendRequest{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendRequest) ProtoMessage() {}
+
+func (x *AppendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
+func (*AppendRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *AppendRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetIdempotency() *Idempotency {
+	if x != nil {
+		return x.Idempotency
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+type ResolveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any key of the partition.
+	Key           []byte       `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Idempotency   *Idempotency `protobuf:"bytes,2,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveRequest) Reset() {
+	*x = ResolveRequest{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveRequest) ProtoMessage() {}
+
+func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
+func (*ResolveRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ResolveRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ResolveRequest) GetIdempotency() *Idempotency {
+	if x != nil {
+		return x.Idempotency
+	}
+	return nil
+}
+
 type TransactRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -2110,7 +2380,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2392,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2405,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -2169,7 +2439,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2451,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2464,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2232,7 +2502,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2514,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2527,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -2347,7 +2617,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2629,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2642,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -2399,7 +2669,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2681,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2694,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -2438,7 +2708,7 @@ var File_onelog_v1_kv_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xd4\x03\n" +
+	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xf9\x03\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.onelog.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2453,7 +2723,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	" \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\v \x01(\x12H\x01R\x03max\x88\x01\x01\x12/\n" +
 	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimported\x12+\n" +
-	"\x11expected_versions\x18\r \x03(\x06R\x10expectedVersionsB\x06\n" +
+	"\x11expected_versions\x18\r \x03(\x06R\x10expectedVersions\x12#\n" +
+	"\romits_results\x18\x0e \x01(\bR\fomitsResultsB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"\x93\x01\n" +
 	"\bImported\x12\x18\n" +
@@ -2475,7 +2746,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12#\n" +
 	"\ralternate_key\x18\x03 \x01(\fR\falternateKey\x129\n" +
-	"\x19store_under_alternate_key\x18\x04 \x01(\bR\x16storeUnderAlternateKey\"\xb7\x01\n" +
+	"\x19store_under_alternate_key\x18\x04 \x01(\bR\x16storeUnderAlternateKey\"\xf0\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1f\n" +
 	"\vstart_after\x18\x02 \x01(\fR\n" +
@@ -2483,7 +2754,10 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x128\n" +
 	"\vconsistency\x18\x04 \x01(\x0e2\x16.onelog.v1.ConsistencyR\vconsistency\x12\x1f\n" +
 	"\vallow_empty\x18\x05 \x01(\bR\n" +
-	"allowEmpty\"\xc4\x04\n" +
+	"allowEmpty\x12\x18\n" +
+	"\areverse\x18\x06 \x01(\bR\areverse\x12\x1d\n" +
+	"\n" +
+	"end_before\x18\a \x01(\fR\tendBefore\"\xc4\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -2526,7 +2800,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xaa\x02\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"\xc7\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -2535,7 +2809,19 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x10.onelog.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12(\n" +
 	"\x10next_start_after\x18\a \x01(\fR\x0enextStartAfter\x12*\n" +
-	"\x11is_past_retention\x18\b \x01(\bR\x0fisPastRetention\"\x8b\x01\n" +
+	"\x11is_past_retention\x18\b \x01(\bR\x0fisPastRetention\x12\x1f\n" +
+	"\vis_replayed\x18\t \x01(\bR\n" +
+	"isReplayed\x12&\n" +
+	"\x0fnext_end_before\x18\n" +
+	" \x01(\fR\rnextEndBefore\x12\x1b\n" +
+	"\tis_ranged\x18\v \x01(\bR\bisRanged\x125\n" +
+	"\n" +
+	"resolution\x18\f \x01(\v2\x15.onelog.v1.ResolutionR\n" +
+	"resolution\"b\n" +
+	"\n" +
+	"Resolution\x12,\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\x8b\x01\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
@@ -2582,7 +2868,16 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x06 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\a \x01(\v2\x12.onelog.v1.SessionR\asessionB\n" +
 	"\n" +
-	"\bexpected\"\xaf\x01\n" +
+	"\bexpected\"\xbc\x01\n" +
+	"\rAppendRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x128\n" +
+	"\vidempotency\x18\x04 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
+	"\asession\x18\x05 \x01(\v2\x12.onelog.v1.SessionR\asession\"\\\n" +
+	"\x0eResolveRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +
+	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\"\xaf\x01\n" +
 	"\x0fTransactRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.onelog.v1.OperationR\n" +
@@ -2621,19 +2916,22 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x11CONDITION_VERSION\x10\x03\x12\x13\n" +
 	"\x0fCONDITION_VALUE\x10\x04\x12\x18\n" +
 	"\x14CONDITION_VERSION_IN\x10\x05\x12\x1c\n" +
-	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\x98\x01\n" +
+	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\xe9\x01\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
 	"\x12OPERATION_TYPE_PUT\x10\x02\x12\x19\n" +
 	"\x15OPERATION_TYPE_DELETE\x10\x03\x12\x1c\n" +
-	"\x18OPERATION_TYPE_INCREMENT\x10\x04*\x83\x01\n" +
+	"\x18OPERATION_TYPE_INCREMENT\x10\x04\x12\x18\n" +
+	"\x14OPERATION_TYPE_CHECK\x10\x05\x12\x19\n" +
+	"\x15OPERATION_TYPE_APPEND\x10\x06\x12\x1a\n" +
+	"\x16OPERATION_TYPE_RESOLVE\x10\a*\x83\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1c\n" +
 	"\x18OUTCOME_CONDITION_FAILED\x10\x02\x12\x17\n" +
 	"\x13OUTCOME_NOT_APPLIED\x10\x03\x12\x13\n" +
-	"\x0fOUTCOME_UNKNOWN\x10\x04*\xfc\x02\n" +
+	"\x0fOUTCOME_UNKNOWN\x10\x04*\x96\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ERROR_CODE_INVALID\x10\x01\x12\x18\n" +
@@ -2648,7 +2946,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\n" +
 	"\x12\x16\n" +
 	"\x12ERROR_CODE_TIMEOUT\x10\v\x12\x1b\n" +
-	"\x17ERROR_CODE_RESULT_LIMIT\x10\f*\xe8\x05\n" +
+	"\x17ERROR_CODE_RESULT_LIMIT\x10\f\x12\x18\n" +
+	"\x14ERROR_CODE_CANCELLED\x10\r*\xe8\x05\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_SHARD_LIMIT\x10\x01\x12 \n" +
@@ -2672,7 +2971,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x19REFUSAL_REASON_NOT_JOINED\x10\x10\x12%\n" +
 	"!REFUSAL_REASON_INCOMPLETE_REQUEST\x10\x11\x12$\n" +
 	" REFUSAL_REASON_CONNECTION_FAILED\x10\x12\x12 \n" +
-	"\x1cREFUSAL_REASON_CLIENT_CLOSED\x10\x132\x9c\x04\n" +
+	"\x1cREFUSAL_REASON_CLIENT_CLOSED\x10\x132\x90\x05\n" +
 	"\x02KV\x121\n" +
 	"\x03Get\x12\x15.onelog.v1.GetRequest\x1a\x13.onelog.v1.Response\x121\n" +
 	"\x03Put\x12\x15.onelog.v1.PutRequest\x1a\x13.onelog.v1.Response\x127\n" +
@@ -2680,7 +2979,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\tIncrement\x12\x1b.onelog.v1.IncrementRequest\x1a\x13.onelog.v1.Response\x12E\n" +
 	"\rCompareAndSet\x12\x1f.onelog.v1.CompareAndSetRequest\x1a\x13.onelog.v1.Response\x12;\n" +
 	"\bTransact\x12\x1a.onelog.v1.TransactRequest\x1a\x13.onelog.v1.Response\x123\n" +
-	"\x04Scan\x12\x16.onelog.v1.ScanRequest\x1a\x13.onelog.v1.Response\x12?\n" +
+	"\x04Scan\x12\x16.onelog.v1.ScanRequest\x1a\x13.onelog.v1.Response\x127\n" +
+	"\x06Append\x12\x18.onelog.v1.AppendRequest\x1a\x13.onelog.v1.Response\x129\n" +
+	"\aResolve\x12\x19.onelog.v1.ResolveRequest\x1a\x13.onelog.v1.Response\x12?\n" +
 	"\x06Stream\x12\x17.onelog.v1.RequestBatch\x1a\x18.onelog.v1.ResponseBatch(\x010\x01\x12>\n" +
 	"\n" +
 	"GetRouting\x12\x1c.onelog.v1.GetRoutingRequest\x1a\x12.onelog.v1.RoutingB6Z4github.com/dorellpay/onelog/proto/onelog/v1;onelogv1b\x06proto3"
@@ -2698,7 +2999,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -2718,18 +3019,21 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(*TimeEpoch)(nil),            // 15: onelog.v1.TimeEpoch
 	(*Result)(nil),               // 16: onelog.v1.Result
 	(*Response)(nil),             // 17: onelog.v1.Response
-	(*RequestBatch)(nil),         // 18: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 19: onelog.v1.ResponseBatch
-	(*GetRequest)(nil),           // 20: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 21: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 22: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 23: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 24: onelog.v1.CompareAndSetRequest
-	(*TransactRequest)(nil),      // 25: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 26: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 27: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 28: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 29: onelog.v1.Routing.Shard
+	(*Resolution)(nil),           // 18: onelog.v1.Resolution
+	(*RequestBatch)(nil),         // 19: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 20: onelog.v1.ResponseBatch
+	(*GetRequest)(nil),           // 21: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 22: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 23: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 24: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 25: onelog.v1.CompareAndSetRequest
+	(*AppendRequest)(nil),        // 26: onelog.v1.AppendRequest
+	(*ResolveRequest)(nil),       // 27: onelog.v1.ResolveRequest
+	(*TransactRequest)(nil),      // 28: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 29: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 30: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 31: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 32: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
@@ -2749,47 +3053,57 @@ var file_onelog_v1_kv_proto_depIdxs = []int32{
 	3,  // 14: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
 	16, // 15: onelog.v1.Response.results:type_name -> onelog.v1.Result
 	14, // 16: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	12, // 17: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	17, // 18: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	0,  // 19: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 20: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	10, // 21: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 22: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 23: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	10, // 24: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 25: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	10, // 26: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 27: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	10, // 28: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 29: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	6,  // 30: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	10, // 31: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 32: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	28, // 33: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	29, // 34: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	20, // 35: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	21, // 36: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	22, // 37: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	23, // 38: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	24, // 39: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	25, // 40: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	11, // 41: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	18, // 42: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	26, // 43: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	17, // 44: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	17, // 45: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	17, // 46: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	17, // 47: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	17, // 48: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	17, // 49: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	17, // 50: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	19, // 51: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	27, // 52: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	44, // [44:53] is the sub-list for method output_type
-	35, // [35:44] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	18, // 17: onelog.v1.Response.resolution:type_name -> onelog.v1.Resolution
+	3,  // 18: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
+	14, // 19: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
+	12, // 20: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	17, // 21: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	0,  // 22: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 23: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	10, // 24: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 25: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 26: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	10, // 27: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 28: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	10, // 29: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 30: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	10, // 31: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 32: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	10, // 33: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 34: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
+	10, // 35: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
+	6,  // 36: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	10, // 37: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 38: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	31, // 39: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	32, // 40: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	21, // 41: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	22, // 42: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	23, // 43: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	24, // 44: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	25, // 45: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	28, // 46: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	11, // 47: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	26, // 48: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
+	27, // 49: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
+	19, // 50: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	29, // 51: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	17, // 52: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	17, // 53: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	17, // 54: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	17, // 55: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	17, // 56: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	17, // 57: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	17, // 58: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	17, // 59: onelog.v1.KV.Append:output_type -> onelog.v1.Response
+	17, // 60: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
+	20, // 61: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	30, // 62: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	52, // [52:63] is the sub-list for method output_type
+	41, // [41:52] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -2798,8 +3112,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[17].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[18].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[18].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[19].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -2809,7 +3123,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

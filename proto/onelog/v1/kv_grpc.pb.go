@@ -26,6 +26,8 @@ const (
 	KV_CompareAndSet_FullMethodName = "/onelog.v1.KV/CompareAndSet"
 	KV_Transact_FullMethodName      = "/onelog.v1.KV/Transact"
 	KV_Scan_FullMethodName          = "/onelog.v1.KV/Scan"
+	KV_Append_FullMethodName        = "/onelog.v1.KV/Append"
+	KV_Resolve_FullMethodName       = "/onelog.v1.KV/Resolve"
 	KV_Stream_FullMethodName        = "/onelog.v1.KV/Stream"
 	KV_GetRouting_FullMethodName    = "/onelog.v1.KV/GetRouting"
 )
@@ -48,6 +50,8 @@ type KVClient interface {
 	CompareAndSet(ctx context.Context, in *CompareAndSetRequest, opts ...grpc.CallOption) (*Response, error)
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*Response, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*Response, error)
+	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*Response, error)
+	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*Response, error)
 	// Stream carries batches of requests. Each request gets one response with
 	// its id, in any order. An empty batch is a ping, which the server answers
 	// at once with a batch that may be empty. With the metadata
@@ -135,6 +139,26 @@ func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *kVClient) Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, KV_Append_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, KV_Resolve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_Stream_FullMethodName, cOpts...)
@@ -176,6 +200,8 @@ type KVServer interface {
 	CompareAndSet(context.Context, *CompareAndSetRequest) (*Response, error)
 	Transact(context.Context, *TransactRequest) (*Response, error)
 	Scan(context.Context, *ScanRequest) (*Response, error)
+	Append(context.Context, *AppendRequest) (*Response, error)
+	Resolve(context.Context, *ResolveRequest) (*Response, error)
 	// Stream carries batches of requests. Each request gets one response with
 	// its id, in any order. An empty batch is a ping, which the server answers
 	// at once with a batch that may be empty. With the metadata
@@ -213,6 +239,12 @@ func (UnimplementedKVServer) Transact(context.Context, *TransactRequest) (*Respo
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*Response, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKVServer) Append(context.Context, *AppendRequest) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Append not implemented")
+}
+func (UnimplementedKVServer) Resolve(context.Context, *ResolveRequest) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
 }
 func (UnimplementedKVServer) Stream(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -367,6 +399,42 @@ func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_Append_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AppendRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Append(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Append_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Append(ctx, req.(*AppendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_Resolve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResolveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Resolve(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Resolve_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Resolve(ctx, req.(*ResolveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(KVServer).Stream(&grpc.GenericServerStream[RequestBatch, ResponseBatch]{ServerStream: stream})
 }
@@ -426,6 +494,14 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _KV_Scan_Handler,
+		},
+		{
+			MethodName: "Append",
+			Handler:    _KV_Append_Handler,
+		},
+		{
+			MethodName: "Resolve",
+			Handler:    _KV_Resolve_Handler,
 		},
 		{
 			MethodName: "GetRouting",

@@ -78,6 +78,8 @@ type Operation struct {
 	//	*Operation_Delete
 	//	*Operation_Increment
 	//	*Operation_CompareAndSet
+	//	*Operation_Check
+	//	*Operation_Append
 	Type          isOperation_Type `protobuf_oneof:"type"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -165,6 +167,24 @@ func (x *Operation) GetCompareAndSet() *Parameters {
 	return nil
 }
 
+func (x *Operation) GetCheck() *Parameters {
+	if x != nil {
+		if x, ok := x.Type.(*Operation_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetAppend() *Parameters {
+	if x != nil {
+		if x, ok := x.Type.(*Operation_Append); ok {
+			return x.Append
+		}
+	}
+	return nil
+}
+
 type isOperation_Type interface {
 	isOperation_Type()
 }
@@ -189,6 +209,14 @@ type Operation_CompareAndSet struct {
 	CompareAndSet *Parameters `protobuf:"bytes,5,opt,name=compare_and_set,json=compareAndSet,proto3,oneof"`
 }
 
+type Operation_Check struct {
+	Check *Parameters `protobuf:"bytes,6,opt,name=check,proto3,oneof"`
+}
+
+type Operation_Append struct {
+	Append *Parameters `protobuf:"bytes,7,opt,name=append,proto3,oneof"`
+}
+
 func (*Operation_Get) isOperation_Type() {}
 
 func (*Operation_Put) isOperation_Type() {}
@@ -199,6 +227,10 @@ func (*Operation_Increment) isOperation_Type() {}
 
 func (*Operation_CompareAndSet) isOperation_Type() {}
 
+func (*Operation_Check) isOperation_Type() {}
+
+func (*Operation_Append) isOperation_Type() {}
+
 // Parameters has the fields of all operation types.
 type Parameters struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -206,13 +238,15 @@ type Parameters struct {
 	//
 	//	*Parameters_Key
 	//	*Parameters_KeyBase64
+	//	*Parameters_Prefix
+	//	*Parameters_PrefixBase64
 	KeyEncoding isParameters_KeyEncoding `protobuf_oneof:"key_encoding"`
 	// Types that are valid to be assigned to ValueEncoding:
 	//
 	//	*Parameters_Value
 	//	*Parameters_ValueBase64
 	ValueEncoding isParameters_ValueEncoding `protobuf_oneof:"value_encoding"`
-	// A duration such as "30s" or "1h".
+	// A duration such as "30s", "1h" or "7d".
 	Ttl       *string `protobuf:"bytes,5,opt,name=ttl,proto3,oneof" json:"ttl,omitempty"`
 	IfAbsent  bool    `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	IfPresent bool    `protobuf:"varint,7,opt,name=if_present,json=ifPresent,proto3" json:"if_present,omitempty"`
@@ -280,6 +314,24 @@ func (x *Parameters) GetKeyBase64() []byte {
 	if x != nil {
 		if x, ok := x.KeyEncoding.(*Parameters_KeyBase64); ok {
 			return x.KeyBase64
+		}
+	}
+	return nil
+}
+
+func (x *Parameters) GetPrefix() string {
+	if x != nil {
+		if x, ok := x.KeyEncoding.(*Parameters_Prefix); ok {
+			return x.Prefix
+		}
+	}
+	return ""
+}
+
+func (x *Parameters) GetPrefixBase64() []byte {
+	if x != nil {
+		if x, ok := x.KeyEncoding.(*Parameters_PrefixBase64); ok {
+			return x.PrefixBase64
 		}
 	}
 	return nil
@@ -407,9 +459,22 @@ type Parameters_KeyBase64 struct {
 	KeyBase64 []byte `protobuf:"bytes,2,opt,name=key_base64,json=keyBase64,proto3,oneof"`
 }
 
+type Parameters_Prefix struct {
+	// An append has these instead.
+	Prefix string `protobuf:"bytes,15,opt,name=prefix,proto3,oneof"`
+}
+
+type Parameters_PrefixBase64 struct {
+	PrefixBase64 []byte `protobuf:"bytes,16,opt,name=prefix_base64,json=prefixBase64,proto3,oneof"`
+}
+
 func (*Parameters_Key) isParameters_KeyEncoding() {}
 
 func (*Parameters_KeyBase64) isParameters_KeyEncoding() {}
+
+func (*Parameters_Prefix) isParameters_KeyEncoding() {}
+
+func (*Parameters_PrefixBase64) isParameters_KeyEncoding() {}
 
 type isParameters_ValueEncoding interface {
 	isParameters_ValueEncoding()
@@ -464,19 +529,23 @@ const file_onelog_json_v1_json_proto_rawDesc = "" +
 	"\vTransaction\x129\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x19.onelog.json.v1.OperationR\n" +
-	"operations\"\xab\x02\n" +
+	"operations\"\x95\x03\n" +
 	"\tOperation\x12.\n" +
 	"\x03get\x18\x01 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x03get\x12.\n" +
 	"\x03put\x18\x02 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x03put\x124\n" +
 	"\x06delete\x18\x03 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x06delete\x12:\n" +
 	"\tincrement\x18\x04 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\tincrement\x12D\n" +
-	"\x0fcompare_and_set\x18\x05 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\rcompareAndSetB\x06\n" +
-	"\x04type\"\x97\x04\n" +
+	"\x0fcompare_and_set\x18\x05 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\rcompareAndSet\x122\n" +
+	"\x05check\x18\x06 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x05check\x124\n" +
+	"\x06append\x18\a \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x06appendB\x06\n" +
+	"\x04type\"\xd8\x04\n" +
 	"\n" +
 	"Parameters\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x1f\n" +
 	"\n" +
-	"key_base64\x18\x02 \x01(\fH\x00R\tkeyBase64\x12\x16\n" +
+	"key_base64\x18\x02 \x01(\fH\x00R\tkeyBase64\x12\x18\n" +
+	"\x06prefix\x18\x0f \x01(\tH\x00R\x06prefix\x12%\n" +
+	"\rprefix_base64\x18\x10 \x01(\fH\x00R\fprefixBase64\x12\x16\n" +
 	"\x05value\x18\x03 \x01(\tH\x01R\x05value\x12#\n" +
 	"\fvalue_base64\x18\x04 \x01(\fH\x01R\vvalueBase64\x12\x15\n" +
 	"\x03ttl\x18\x05 \x01(\tH\x03R\x03ttl\x88\x01\x01\x12\x1b\n" +
@@ -526,11 +595,13 @@ var file_onelog_json_v1_json_proto_depIdxs = []int32{
 	2, // 3: onelog.json.v1.Operation.delete:type_name -> onelog.json.v1.Parameters
 	2, // 4: onelog.json.v1.Operation.increment:type_name -> onelog.json.v1.Parameters
 	2, // 5: onelog.json.v1.Operation.compare_and_set:type_name -> onelog.json.v1.Parameters
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 6: onelog.json.v1.Operation.check:type_name -> onelog.json.v1.Parameters
+	2, // 7: onelog.json.v1.Operation.append:type_name -> onelog.json.v1.Parameters
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_onelog_json_v1_json_proto_init() }
@@ -544,10 +615,14 @@ func file_onelog_json_v1_json_proto_init() {
 		(*Operation_Delete)(nil),
 		(*Operation_Increment)(nil),
 		(*Operation_CompareAndSet)(nil),
+		(*Operation_Check)(nil),
+		(*Operation_Append)(nil),
 	}
 	file_onelog_json_v1_json_proto_msgTypes[2].OneofWrappers = []any{
 		(*Parameters_Key)(nil),
 		(*Parameters_KeyBase64)(nil),
+		(*Parameters_Prefix)(nil),
+		(*Parameters_PrefixBase64)(nil),
 		(*Parameters_Value)(nil),
 		(*Parameters_ValueBase64)(nil),
 		(*Parameters_IfVersion)(nil),

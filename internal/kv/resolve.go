@@ -1,0 +1,27 @@
+package kv
+
+import onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+
+// newCancellation returns the result that a resolve stores for an idempotency key that has none.
+//
+// Invariant: a resolve and a write compete for one idempotency record, and the first in the log sets it. A
+// cancellation is an ordinary record, so retention, snapshots, backups and exports cover it.
+func newCancellation() *onelogv1.Response {
+	return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_CANCELLED, "a resolve has cancelled the idempotency key")
+}
+
+// newResolution returns the response to resolve, whose idempotency key has the result stored.
+func newResolution(stored *onelogv1.Response, resolve *onelogv1.Operation) *onelogv1.Response {
+	response := &onelogv1.Response{
+		Outcome: onelogv1.Outcome_OUTCOME_APPLIED, Results: stored.Results, FailedIndex: stored.FailedIndex,
+		Resolution: &onelogv1.Resolution{Outcome: stored.Outcome, Error: stored.Error},
+	}
+	if resolve.OmitsResults {
+		response.Results = nil
+		if stored.Error != nil {
+			// A message can name a delta or the size of a value.
+			response.Resolution.Error = &onelogv1.Error{Code: stored.Error.Code}
+		}
+	}
+	return response
+}
