@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -26,7 +27,7 @@ type service struct {
 }
 
 // convertError returns FailedPrecondition for a refusal, Aborted for an outdated step of a recovery,
-// DataLoss for a damaged replica, and Unavailable for what a retry may fix.
+// DataLoss for a damaged replica, OutOfRange for a truncated entry, and Unavailable for what a retry may fix.
 func convertError(err error) error {
 	switch {
 	case err == nil:
@@ -39,6 +40,8 @@ func convertError(err error) error {
 		return status.Error(codes.Aborted, err.Error())
 	case errors.Is(err, engine.ErrDamaged):
 		return status.Error(codes.DataLoss, err.Error())
+	case errors.Is(err, logstore.ErrTruncated):
+		return status.Error(codes.OutOfRange, err.Error())
 	default:
 		return status.Error(codes.Unavailable, err.Error())
 	}

@@ -28,6 +28,9 @@ type leadership struct {
 	// unconfirmed are the reads whose response is computed. Each waits for its round, and for those before it.
 	unconfirmed    fifo.Queue[*Task]
 	confirmedRound uint64
+	// holdCount counts the cuts for which writes wait, and unconfirmedCuts wait for their rounds, in order.
+	holdCount       int
+	unconfirmedCuts fifo.Queue[*Cut]
 	// limiters is indexed by taskKind. The node bounds scans.
 	limiters [kindScan]admission.Limiter
 }
@@ -54,11 +57,13 @@ func (s stateMachine) ConfirmRound(round uint64) {
 		task := reads.Pop()
 		s.finishTask(task, task.response)
 	}
+	s.leader.confirmCuts()
 }
 
 func (s stateMachine) EndLeadership(successorNodeID uint32) {
 	ended := s.leader
 	s.leader = nil
+	ended.failCuts()
 	s.abandonProposed(ended, successorNodeID, request.ReasonLeaderChange, "the leader changed after the write was proposed")
 	for _, task := range append(ended.unconfirmed.Drain(), s.takeWaiting()...) {
 		s.redirectTask(task, successorNodeID)

@@ -5,7 +5,7 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 )
 
-// maxWaitingTicks bounds the wait for an election, a transfer or a flush.
+// maxWaitingTicks bounds the wait for an election, a transfer, a flush or a cut.
 const maxWaitingTicks = 20
 
 // addWaiting keeps a task that cannot start yet, unless its caller has left.
@@ -22,7 +22,7 @@ func (s *Shard) mustWait() bool {
 	if s.leader == nil {
 		return s.IsActive() && s.AwaitsElection()
 	}
-	return s.leader.evaluator == nil || s.IsTransferring() || s.IsThrottled() || s.getTime() == 0
+	return s.leader.evaluator == nil || s.leader.holdCount > 0 || s.IsTransferring() || s.IsThrottled() || s.getTime() == 0
 }
 
 // canLogTimeForRead reports whether even a throttled leader can propose an entry without effects, which the read
@@ -30,7 +30,7 @@ func (s *Shard) mustWait() bool {
 func (s *Shard) canLogTimeForRead() bool {
 	l := s.leader
 	return l != nil && l.evaluator != nil && !s.IsTransferring() && s.getTime() != 0 && l.appliedCount == l.sealedCount &&
-		s.host.GetElapsedMilli()-l.sealTime >= consensus.TickInterval.Milliseconds() && s.host.HasReserveFor(&s.Group, nil)
+		l.holdCount == 0 && s.host.GetElapsedMilli()-l.sealTime >= consensus.TickInterval.Milliseconds() && s.host.HasReserveFor(&s.Group, nil)
 }
 
 func (s *Shard) restartWaitingReads() {

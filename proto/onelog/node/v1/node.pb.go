@@ -3191,6 +3191,189 @@ func (x *ShardRequest) GetCondition() *RecoveryCondition {
 	return nil
 }
 
+type CutRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ShardIds  []uint32               `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// The longest time for which the shards hold their writes. The node limits it.
+	HoldTimeoutMs uint32 `protobuf:"varint,3,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutRequest) Reset() {
+	*x = CutRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutRequest) ProtoMessage() {}
+
+func (x *CutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
+func (*CutRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *CutRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *CutRequest) GetShardIds() []uint32 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *CutRequest) GetHoldTimeoutMs() uint32 {
+	if x != nil {
+		return x.HoldTimeoutMs
+	}
+	return 0
+}
+
+type CutResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Positions []*CutPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	// Unix milliseconds, or 0 while the node does not know cluster time.
+	ClusterTimeMs uint64 `protobuf:"varint,2,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutResponse) Reset() {
+	*x = CutResponse{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutResponse) ProtoMessage() {}
+
+func (x *CutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
+func (*CutResponse) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *CutResponse) GetPositions() []*CutPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *CutResponse) GetClusterTimeMs() uint64 {
+	if x != nil {
+		return x.ClusterTimeMs
+	}
+	return 0
+}
+
+// CutPosition is the last entry that a cut has of one shard. That entry is committed.
+type CutPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	HistoryNumber uint64                 `protobuf:"fixed64,2,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutPosition) Reset() {
+	*x = CutPosition{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutPosition) ProtoMessage() {}
+
+func (x *CutPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
+func (*CutPosition) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CutPosition) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *CutPosition) GetHistoryNumber() uint64 {
+	if x != nil {
+		return x.HistoryNumber
+	}
+	return 0
+}
+
+func (x *CutPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CutPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type SnapshotTarget struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -3211,7 +3394,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3406,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3419,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -3305,7 +3488,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3500,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3513,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3354,7 +3537,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3549,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3562,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3432,7 +3615,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3627,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3640,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -3498,7 +3681,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3693,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3706,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -3574,7 +3757,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3769,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3782,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3639,7 +3822,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3834,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3847,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3714,7 +3897,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3909,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3922,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3774,7 +3957,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3969,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3982,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -3837,7 +4020,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +4032,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +4045,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -3899,7 +4082,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4094,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4107,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -4271,7 +4454,21 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
 	"\tcondition\x18\n" +
-	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xb2\x02\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"p\n" +
+	"\n" +
+	"CutRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\x12&\n" +
+	"\x0fhold_timeout_ms\x18\x03 \x01(\rR\rholdTimeoutMs\"p\n" +
+	"\vCutResponse\x129\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1b.onelog.node.v1.CutPositionR\tpositions\x12&\n" +
+	"\x0fcluster_time_ms\x18\x02 \x01(\x04R\rclusterTimeMs\"y\n" +
+	"\vCutPosition\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12%\n" +
+	"\x0ehistory_number\x18\x02 \x01(\x06R\rhistoryNumber\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xb2\x02\n" +
 	"\x0eSnapshotTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -4336,7 +4533,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xe8\v\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xb0\f\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -4355,7 +4552,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12L\n" +
 	"\x0eReadRepairPage\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.RepairPage\x12K\n" +
 	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12J\n" +
-	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12G\n" +
+	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12F\n" +
+	"\aTakeCut\x12\x1a.onelog.node.v1.CutRequest\x1a\x1b.onelog.node.v1.CutResponse(\x010\x01\x12G\n" +
 	"\rStartChecksum\x12\x1c.onelog.node.v1.ShardRequest\x1a\x18.onelog.node.v1.Checksum\x12K\n" +
 	"\vGetChecksum\x12\".onelog.node.v1.GetChecksumRequest\x1a\x18.onelog.node.v1.Checksum\x12?\n" +
 	"\x0fAcceptWallClock\x12\x15.onelog.node.v1.Empty\x1a\x15.onelog.node.v1.EmptyB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
@@ -4373,7 +4571,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4414,26 +4612,29 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*ReplicaPosition)(nil),             // 36: onelog.node.v1.ReplicaPosition
 	(*SetRecoveryTopologyRequest)(nil),  // 37: onelog.node.v1.SetRecoveryTopologyRequest
 	(*ShardRequest)(nil),                // 38: onelog.node.v1.ShardRequest
-	(*SnapshotTarget)(nil),              // 39: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 40: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 41: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 42: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 43: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 44: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 45: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 46: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 47: onelog.node.v1.Checksum
-	nil,                                 // 48: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 49: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 50: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	(*RepairPage_Entry)(nil),            // 51: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 52: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 53: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 54: onelog.node.v1.Decision
+	(*CutRequest)(nil),                  // 39: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 40: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 41: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 42: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 43: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 44: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 45: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 46: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 47: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 48: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 49: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 50: onelog.node.v1.Checksum
+	nil,                                 // 51: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 52: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 53: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	(*RepairPage_Entry)(nil),            // 54: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 55: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 56: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 57: onelog.node.v1.Decision
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	48, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	51, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	5,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
@@ -4451,77 +4652,80 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	21, // 16: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
 	19, // 17: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
 	20, // 18: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	53, // 19: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	54, // 20: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	56, // 19: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	57, // 20: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
 	12, // 21: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
 	1,  // 22: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	4,  // 23: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	25, // 24: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	49, // 25: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	52, // 25: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	27, // 26: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	6,  // 27: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
 	8,  // 28: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 29: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	12, // 30: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	50, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	53, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
 	35, // 32: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	8,  // 33: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
 	35, // 34: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	11, // 35: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	35, // 36: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	42, // 37: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	18, // 38: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	51, // 39: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	52, // 40: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	39, // 41: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	18, // 42: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 43: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	36, // 44: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	24, // 45: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	28, // 46: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	28, // 47: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 48: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 49: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	29, // 50: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	30, // 51: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	31, // 52: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	32, // 53: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	33, // 54: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	34, // 55: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	37, // 56: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	45, // 57: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	41, // 58: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	41, // 59: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	41, // 60: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	38, // 61: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	38, // 62: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	46, // 63: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 64: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	26, // 65: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 66: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 67: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 68: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 69: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	12, // 70: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 71: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 72: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 73: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 74: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 75: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	40, // 77: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	45, // 78: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	43, // 79: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	44, // 80: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	45, // 81: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	47, // 82: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	47, // 83: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 84: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	65, // [65:85] is the sub-list for method output_type
-	45, // [45:65] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	41, // 35: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	11, // 36: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	35, // 37: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	45, // 38: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	18, // 39: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	54, // 40: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	55, // 41: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	42, // 42: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	18, // 43: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 44: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	36, // 45: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	24, // 46: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	28, // 47: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	28, // 48: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 49: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 50: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	29, // 51: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	30, // 52: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	31, // 53: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	32, // 54: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	33, // 55: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	34, // 56: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	37, // 57: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	48, // 58: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	44, // 59: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	44, // 60: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	44, // 61: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	38, // 62: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	39, // 63: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	38, // 64: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	49, // 65: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 66: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	26, // 67: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 68: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 69: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 70: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 71: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	12, // 72: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 73: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 74: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 75: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 76: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 77: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 78: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	43, // 79: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	48, // 80: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	46, // 81: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	47, // 82: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	48, // 83: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	40, // 84: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	50, // 85: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	50, // 86: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 87: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	67, // [67:88] is the sub-list for method output_type
+	46, // [46:67] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4536,7 +4740,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   50,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ const (
 	Node_ReadRepairPage_FullMethodName      = "/onelog.node.v1.Node/ReadRepairPage"
 	Node_ReadLogTail_FullMethodName         = "/onelog.node.v1.Node/ReadLogTail"
 	Node_ReadShard_FullMethodName           = "/onelog.node.v1.Node/ReadShard"
+	Node_TakeCut_FullMethodName             = "/onelog.node.v1.Node/TakeCut"
 	Node_StartChecksum_FullMethodName       = "/onelog.node.v1.Node/StartChecksum"
 	Node_GetChecksum_FullMethodName         = "/onelog.node.v1.Node/GetChecksum"
 	Node_AcceptWallClock_FullMethodName     = "/onelog.node.v1.Node/AcceptWallClock"
@@ -87,6 +88,9 @@ type NodeClient interface {
 	ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
+	// TakeCut runs the two steps of a cut on the shards that the node leads: see shard.Cut. The first request names
+	// them, and gets an empty response. The second is empty, and gets their positions. It needs format version 5.
+	TakeCut(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CutRequest, CutResponse], error)
 	// StartChecksum commits an entry at which every replica checksums its state.
 	// The node must lead the shard. The result has only the index.
 	StartChecksum(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*Checksum, error)
@@ -305,6 +309,19 @@ func (c *nodeClient) ReadShard(ctx context.Context, in *ShardRequest, opts ...gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadShardClient = grpc.ServerStreamingClient[SnapshotChunk]
 
+func (c *nodeClient) TakeCut(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CutRequest, CutResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[4], Node_TakeCut_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CutRequest, CutResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Node_TakeCutClient = grpc.BidiStreamingClient[CutRequest, CutResponse]
+
 func (c *nodeClient) StartChecksum(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (*Checksum, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Checksum)
@@ -381,6 +398,9 @@ type NodeServer interface {
 	ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
+	// TakeCut runs the two steps of a cut on the shards that the node leads: see shard.Cut. The first request names
+	// them, and gets an empty response. The second is empty, and gets their positions. It needs format version 5.
+	TakeCut(grpc.BidiStreamingServer[CutRequest, CutResponse]) error
 	// StartChecksum commits an entry at which every replica checksums its state.
 	// The node must lead the shard. The result has only the index.
 	StartChecksum(context.Context, *ShardRequest) (*Checksum, error)
@@ -449,6 +469,9 @@ func (UnimplementedNodeServer) ReadLogTail(*ReplicaRequest, grpc.ServerStreaming
 }
 func (UnimplementedNodeServer) ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadShard not implemented")
+}
+func (UnimplementedNodeServer) TakeCut(grpc.BidiStreamingServer[CutRequest, CutResponse]) error {
+	return status.Error(codes.Unimplemented, "method TakeCut not implemented")
 }
 func (UnimplementedNodeServer) StartChecksum(context.Context, *ShardRequest) (*Checksum, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartChecksum not implemented")
@@ -754,6 +777,13 @@ func _Node_ReadShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadShardServer = grpc.ServerStreamingServer[SnapshotChunk]
 
+func _Node_TakeCut_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(NodeServer).TakeCut(&grpc.GenericServerStream[CutRequest, CutResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Node_TakeCutServer = grpc.BidiStreamingServer[CutRequest, CutResponse]
+
 func _Node_StartChecksum_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ShardRequest)
 	if err := dec(in); err != nil {
@@ -901,6 +931,12 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ReadShard",
 			Handler:       _Node_ReadShard_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "TakeCut",
+			Handler:       _Node_TakeCut_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "onelog/node/v1/node.proto",

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/shard"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// maxHoldTimeout bounds the delay of a write by one cut, whatever its coordinator and the other nodes do.
+// It is half of the wait after which a shard refuses a write.
+const maxHoldTimeout = 500 * time.Millisecond
+
+// heldShard is a local shard of a cut. Only its worker uses replica and cut, which are nil if the first step has failed.
+type heldShard struct {
+	shardID uint32
+	replica *shard.Shard
+	cut     *shard.Cut
+}
+
+// stepResult is the result of one step of a cut on one shard.
+type stepResult struct {
+	position *nodev1.CutPosition
+	err      error
+}
+
+func (v *service) TakeCut(stream nodev1.Node_TakeCutServer) error {
+	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		return nil, s.takeCut(ctx, stream)
+	})
+	return err
+}
+
+// takeCut releases the holds at the second request, at the timeout or at the end of the stream, whichever is first.
+func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if request.ClusterId != s.identity.ClusterId {
+		return fmt.Errorf("%w: cluster ID %016x, expected %016x", consensus.ErrRefused, request.ClusterId, s.identity.ClusterId)
+	}
+	var shards []*heldShard
+	for _, shardID := range slices.Compact(slices.Sorted(slices.Values(request.ShardIds))) {
+		if err := s.checkShard(shardID); err != nil {
+			return err
+		}
+		shards = append(shards, &heldShard{shardID: shardID})
+	}
+	results := make(chan stepResult, len(shards))
+	s.postToShards(shards, func(w *worker, held *heldShard) {
+		err := fmt.Errorf("%w: this node has no replica of shard %d", consensus.ErrRefused, held.shardID)
+		if hosted := w.shards[held.shardID]; hosted != nil {
+			held.replica = hosted.Shard
+			held.cut, err = hosted.BeginCut()
+		}
+		results <- stepResult{err: err}
+	})
+	releaseHolds := func() {
+		s.postToShards(shards, func(_ *worker, held *heldShard) {
+			if held.cut != nil {
+				held.replica.ReleaseHold(held.cut)
+			}
+		})
+	}
+	defer releaseHolds()
+	defer time.AfterFunc(min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxHoldTimeout), releaseHolds).Stop()
+	if _, err := collectResults(ctx, results, len(shards)); err != nil {
+		return err
+	}
+	if err := stream.Send(&nodev1.CutResponse{}); err != nil {
+		return err
+	}
+
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	s.postToShards(shards, func(_ *worker, held *heldShard) {
+		held.replica.FinishCut(held.cut, func(position *nodev1.CutPosition, err error) { results <- stepResult{position, err} })
+	})
+	positions, err := collectResults(ctx, results, len(shards))
+	if err != nil {
+		return err
+	}
+	clusterTime, err := callWorker(ctx, s.workers[0], func() (uint64, error) { return s.workers[0].GetClusterTime(), nil })
+	if err != nil {
+		return err
+	}
+	return stream.Send(&nodev1.CutResponse{Positions: positions, ClusterTimeMs: clusterTime})
+}
+
+// postToShards runs action for each shard on its worker, after the actions of earlier calls. It does not block.
+func (s *store) postToShards(shards []*heldShard, action func(*worker, *heldShard)) {
+	for _, w := range s.workers {
+		w.post(func() {
+			for _, held := range shards {
+				if s.getWorker(held.shardID) == w {
+					action(w, held)
+					w.markShardDirty(held.shardID)
+				}
+			}
+		})
+	}
+}
+
+// collectResults returns at the first error.
+func collectResults(ctx context.Context, results <-chan stepResult, count int) (positions []*nodev1.CutPosition, _ error) {
+	for range count {
+		select {
+		case result := <-results:
+			if result.err != nil {
+				return nil, result.err
+			}
+			positions = append(positions, result.position)
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return positions, nil
+}
