@@ -395,7 +395,7 @@ var mutations = append([]mutation{
 	{
 		name:         "restart_from_wall_clocks",
 		replacements: []replacement{{"internal/clock/cluster.go", "case len(samples.PeerSteady) > 0:", "case false:"}, ignoreReportedTimes},
-		tests:        []testName{nameSimulationTest("TestClockStep_OfRunningNodesExpiresNothing")},
+		tests:        []testName{nameSimulationTest("TestClockStep_ExpiresNothingWhicheverNodeKeepsRunning/14m0s")},
 	},
 	{
 		name:         "retention_follows_clock_steps",
