@@ -27,7 +27,7 @@ var (
 	// serverPackages are the main packages that many tests build through devtest.
 	serverPackages = []string{"./cmd/onelog", "./internal/testkit/faultnode/faultnode"}
 	// testNamePattern matches what "go test" runs without -bench.
-	testNamePattern = regexp.MustCompile(`^(Test|Example|Fuzz)\w*$`)
+	testNamePattern = regexp.MustCompile(`^(Test|Example|Fuzz)\S*$`)
 )
 
 // suite is the tests of some packages in one build configuration.
@@ -103,7 +103,7 @@ func (p *planner) planSuite(s suite) error {
 		list := p.addPrerequisite(toolClass, "list", binary, "-test.list="+s.namePattern)
 		list.packagePath, list.directory, list.prerequisites = current.path, current.path, []*job{link}
 		template := p.newTestJob(s, current, binary)
-		list.handleOutput = func(output string) ([]*job, error) { return p.planTests(s, template, output), nil }
+		list.handleOutput = func(output string) ([]*job, error) { return p.planTests(s, template, output) }
 	}
 	return nil
 }
@@ -139,7 +139,10 @@ func (p *planner) newTestJob(s suite, current testPackage, binary string) job {
 }
 
 // planTests returns the jobs for the output of -test.list. Each fails unless its output has the test's result.
-func (p *planner) planTests(s suite, template job, listing string) (jobs []*job) {
+func (p *planner) planTests(s suite, template job, listing string) (jobs []*job, err error) {
+	if listing == "" {
+		return nil, fmt.Errorf("-test.list=%s names no test", s.namePattern)
+	}
 	for name := range strings.SplitSeq(listing, "\n") {
 		if !testNamePattern.MatchString(name) || !p.namePattern.MatchString(name) {
 			continue
@@ -162,7 +165,7 @@ func (p *planner) planTests(s suite, template job, listing string) (jobs []*job)
 			jobs = append(jobs, divideTest(test, p.costs.listSubtests(test.getKey()))...)
 		}
 	}
-	return jobs
+	return jobs, nil
 }
 
 func checkTestRan(name, output string) error {

@@ -35,7 +35,9 @@ func runListedTest(t *testing.T, costs costTable, name string, environment ...st
 		capacity: resources{2, 4000}, costs: costs, runJob: executor{t.TempDir(), 2, time.Hour}.runJob,
 		reportResult: func(outcome result) { results = append(results, outcome) },
 	}
-	require.NoError(t, jobQueue.runJobs(t.Context(), p.planTests(suite{}, template, "BenchmarkOther\n"+name+"\n")))
+	jobs, err := p.planTests(suite{}, template, "BenchmarkOther\n"+name+"\n")
+	require.NoError(t, err)
+	require.NoError(t, jobQueue.runJobs(t.Context(), jobs))
 	return results
 }
 
@@ -55,7 +57,14 @@ func TestPlanTests_RunsEachSubtestOnceWithAnOutdatedTable(t *testing.T) {
 
 func TestPlanTests_FailsAListedTestThatDoesNotRun(t *testing.T) {
 	require.ErrorContains(t, runListedTest(t, costTable{}, "TestAbsent")[0].err, "did not run")
+	require.ErrorContains(t, runListedTest(t, costTable{}, "TestAbsent_500µs")[0].err, "did not run")
 	require.ErrorContains(t, runListedTest(t, costTable{}, "TestSubtestsForDivision", exitVariable+"=1")[0].err, "did not run")
+}
+
+// A renamed test would otherwise leave a step empty, and so would a TestMain that does not call Run.
+func TestPlanTests_FailsAnEmptyListing(t *testing.T) {
+	_, err := new(planner).planTests(suite{namePattern: "EveryOperation"}, job{}, "")
+	require.ErrorContains(t, err, "names no test")
 }
 
 func TestCostTable_DividesALongTestAndSurvivesRewriting(t *testing.T) {
