@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +66,7 @@ func TestSampler_IsCriticalWhileWritesAreRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, leader *simNode, followers []*simNode) {
 				sampleHealth := s.newHealthSampler()
-				machines := append(followers, leader)
+				machines := slices.Concat(followers, []*simNode{leader})
 				injectFault(s, machines)
 				time.Sleep(10 * time.Second)
 				for range 2 {
