@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
@@ -161,6 +162,16 @@ func TestBackup_FromSurvivorsTakesALostShardFromAnotherBackupOrEmpty(t *testing.
 	c.RequireSuccess("backup", earlier)
 	shards := c.WaitHealthy().Shards
 	lostShard := shards[1+slices.IndexFunc(shards[1:], func(shard cluster.ShardStatus) bool { return shard.Voters[0] == 3 })]
+	// Only the survivors have these keys, so a shard that is wrongly taken from the earlier backup loses them.
+	var laterKeys []string
+	for index, writer := 0, c.NewClient(); index < 30; index++ {
+		key := fmt.Sprint("later/", index)
+		if keyspace.GetShard(keyspace.GetSlot([]byte(key)), 3) != lostShard.ID {
+			_, err := writer.Put(devtest.NewContext(t), key, nil)
+			require.NoError(t, err)
+			laterKeys = append(laterKeys, key)
+		}
+	}
 	replaceMachines(t, c, 3)
 	c.RequireFailure("never changes its members", "recover", "--backup", earlier, "--accept-data-loss")
 	c.RequireFailure("--backup needs --from-survivors", "backup", merged, "--backup", earlier)
@@ -173,11 +184,14 @@ func TestBackup_FromSurvivorsTakesALostShardFromAnotherBackupOrEmpty(t *testing.
 	restored := c.StartEmptyNodes(1)
 	restored.RequireSuccess("restore", merged)
 	require.Equal(t, load.GetCounts(), restored.ReadCounts())
+	require.Equal(t, len(laterKeys), strings.Count(restored.RequireSuccess("export", "-"), `"later/`))
 	c.RequireFailure("backup is of another cluster", "recover", "--backup", createBackup(t, restored), "--accept-unidentified-backup")
 	restored = c.StartEmptyNodes(1)
 	restored.RequireSuccess("restore", partial)
 	restored.RequireSuccess("verify")
-	keyCount := strings.Count(restored.RequireSuccess("export", "-"), `"counter/`)
+	exported := restored.RequireSuccess("export", "-")
+	require.Equal(t, len(laterKeys), strings.Count(exported, `"later/`))
+	keyCount := strings.Count(exported, `"counter/`)
 	require.True(t, 0 < keyCount && keyCount < len(load.GetCounts()), "%d counters remain", keyCount)
 }
 

@@ -204,3 +204,21 @@ func TestBackUpSurvivors_WaitsForANodeThatIsStarting(t *testing.T) {
 		s.startNodes()
 	})
 }
+
+// Simulated time has no stalls, so no shard with a majority is without a leader.
+func TestBackUpSurvivors_ListsExactlyTheShardsWithoutAMajority(t *testing.T) {
+	runIdleCluster(t, newSpareNodeOptions(), func(s *simulation) {
+		_, stopped := s.selectReplicaNodes(2, 2)
+		placements := s.waitUntilBalanced().topology.Shards
+		expected := slices.DeleteFunc(s.listDataShards(), func(shard uint32) bool {
+			return !slices.Contains(placements[shard].NodeIds, stopped[0].id) || !slices.Contains(placements[shard].NodeIds, stopped[1].id)
+		})
+		require.Less(s.t, len(expected), s.options.shardCount)
+		s.crashNodes(simdisk.ProcessCrash, stopped...)
+		time.Sleep(5 * time.Second)
+		manifest, err := recovery.BackUpSurvivors(s.newAdminContext(), s.requireAdminClient(s.adminDialer.Dial), recovery.SourceOptions{}, newMemoryDirectory(), nil)
+		require.NoError(s.t, err)
+		require.Equal(s.t, expected, manifest.IncompleteShards)
+		s.startNodes()
+	})
+}
