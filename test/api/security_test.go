@@ -134,6 +134,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("StoredRepliesNeedPermission", c.testStoredReplies)
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
+	t.Run("OnlyANodeSelectsItsClass", c.testClassClaims)
 	t.Run("FilesReloadWithoutRestart", c.testReload)
 	for _, s := range c.servers {
 		require.NotContains(t, s.readLog(t), secretValue)

@@ -25,6 +25,11 @@ var shardCallMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestCall_KeepsItsClassOnAnotherNode"}},
 	},
 	{
+		name:         "client_selects_its_class",
+		replacements: []replacement{{"internal/server/listener.go", " || !principal.MayBeNode()", ""}},
+		tests:        []testName{{"test/api", "TestSecurity/OnlyANodeSelectsItsClass"}},
+	},
+	{
 		name:         "calls_to_one_shard_take_the_budget",
 		replacements: []replacement{{"internal/node/call.go", "b.bytesByShard[target] >= limit-b.usedBytes", "b.usedBytes >= limit"}},
 		tests:        []testName{{"internal/testkit/sim", "TestCall_ToAShardWithoutNodesIsBoundedAndDelaysNoOther"}},
