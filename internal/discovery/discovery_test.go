@@ -100,6 +100,21 @@ func TestFindCluster_SelectsNoStrayEndpointWhileTheClusterIsSilent(t *testing.T)
 	})
 }
 
+// Either endpoint answers first, at random.
+func TestFindCluster_ReturnsTheHighestRoutingVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, first, second := startTwoClusters(t)
+		newer := first.Topology.Load().CloneVT()
+		newer.Version++
+		second.Topology.Store(newer)
+		for range 40 {
+			routing, err := finder.FindCluster(t.Context(), []string{getEndpoint(1), otherEndpoint})
+			require.NoError(t, err)
+			require.Equal(t, newer.Version, routing.Version)
+		}
+	})
+}
+
 func TestRequireClusterID_ExemptsADevClusterOnlyAtLocalEndpoints(t *testing.T) {
 	require.NoError(t, discovery.RequireClusterID([]string{"127.0.0.1:1", "localhost:2", "[::1]:3"}, 0, "dev"))
 	require.ErrorIs(t, discovery.RequireClusterID([]string{"127.0.0.1:1", "node1.example.com:1"}, 0, "dev"), discovery.ErrClusterIDRequired)
