@@ -92,6 +92,9 @@ func requireNeverReady(t *testing.T, c *clustertest.Cluster, nodeID uint32) {
 	for range 30 {
 		status, _ := c.GetNodeStatus(t.Context(), nodeID)
 		require.False(t, status.GetReady())
+		for _, replica := range status.GetReplicas() {
+			require.False(t, replica.IsLeader || replica.LeaderNodeId != 0, "the replica takes part in Raft: %v", replica)
+		}
 		time.Sleep(100 * time.Millisecond)
 	}
 }
