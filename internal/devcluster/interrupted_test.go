@@ -1,7 +1,7 @@
 package devcluster_test
 
 import (
-	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,7 +20,13 @@ func startUnrecordedCluster(t *testing.T, options devcluster.Options) *devcluste
 	shape, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(shape), `"initialized": true`)
-	require.NoError(t, os.WriteFile(path, bytes.Replace(shape, []byte(`"initialized": true`), []byte(`"initialized": false`), 1), 0o600))
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(shape, &fields))
+	fields["initialized"] = false
+	delete(fields, "cluster_id")
+	shape, err = json.Marshal(fields)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, shape, 0o600))
 	return cluster
 }
 
