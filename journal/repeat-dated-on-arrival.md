@@ -15,7 +15,7 @@ A later check suspected calls that a fault had held, because a node dates HTTP a
 | Packets between the clients and the nodes are dropped | 185,946 | 25 |
 
 All 25 were calls without a retry deadline that ended after the retention. None was among the 91,101 calls of the Go client. That is the
-[documented](../docs/concepts/exactly-once.md) answer, so the checker was wrong: it dated every call at the caller. With an exception for such calls,
+[documented](../docs/internals/deduplication.md) answer, so the checker was wrong: it dated every call at the caller. With an exception for such calls,
 it reports none of them in the same history. `TestRepeat_HeldBeyondTheRetentionGetsItsDeclineOnlyIfItsCallerDatesIt` shows both answers with a delay of 250 ms.
 
 ## The first report

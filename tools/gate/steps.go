@@ -40,7 +40,7 @@ var steps = []step{
 		return p.planSuite(suite{packagePatterns: []string{"./..."}, namePattern: ".", hasOverlay: true, hasRaceDetector: true})
 	}},
 	{"mutation", nil, (*planner).planMutations},
-	{"external", []string{"chromium", "git", "grpc_python_plugin", "npm", "protoc"}, (*planner).planExternalTests},
+	{"external", []string{"chromium", "curl", "git", "grpc_python_plugin", "jq", "npm", "protoc"}, (*planner).planExternalTests},
 	{"limits", nil, func(p *planner) error {
 		return p.planSuite(suite{packagePatterns: []string{"./" + limitPackage}, namePattern: ".", tags: "external"})
 	}},
@@ -106,7 +106,7 @@ func (p *planner) planToolChecks() error {
 	return nil
 }
 
-// planExternalTests adds the tests that need a browser, Python, Node or the Git history, and the type check of the JavaScript files.
+// planExternalTests adds the tests that need a browser, Python, Node, shell tools or the Git history, and the type check of the JavaScript files.
 func (p *planner) planExternalTests() error {
 	python := p.addPrerequisite(toolClass, "generate-python", "examples/python/generate.sh")
 	node := p.addPrerequisite(toolClass, "generate-node", "sh", "-c", "npm ci --ignore-scripts && npm run generate")
@@ -114,7 +114,7 @@ func (p *planner) planExternalTests() error {
 		"*.js ../../internal/server/statuspage/assets/*.js")
 	node.directory, typeCheck.directory, typeCheck.prerequisites = "examples/node", "examples/node", []*job{node}
 	return p.planSuite(suite{
-		packagePatterns: []string{"./examples", "./test/monitoring", "./test/compatibility"},
+		packagePatterns: []string{"./examples", "./test/manual", "./test/monitoring", "./test/compatibility"},
 		namePattern:     "^TestExternal", tags: "external", prerequisites: []*job{python, node},
 	})
 }
