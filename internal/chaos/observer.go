@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/history"
@@ -68,6 +69,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 		}
 	}()
 	config := history.Config{Seed: options.Seed, GroupCount: groupCount, MeanInterval: workerCount * time.Second / time.Duration(options.Rate)}
+	config.HasStatements = format.GetVersion(o.admin.GetTopology()) >= format.CurrentVersion
 	for range clientCount {
 		connected, err := client.New(connectContext, client.Config{Endpoints: endpoints, ClusterID: clusterID, TLS: dialer.TLS})
 		if err != nil {

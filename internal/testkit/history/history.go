@@ -37,6 +37,8 @@ type Call struct {
 	StartUnixMilli int64
 	// IsFinalRead marks a read that started after every write had returned.
 	IsFinalRead bool
+	// MayBeCancelled is set once a resolve was sent for the call's idempotency key.
+	MayBeCancelled bool
 }
 
 // History is all calls of one workload.
@@ -48,12 +50,13 @@ func isDefinite(response *onelogv1.Response) bool {
 
 // Summarize merges the attempts into one. The result spans from the first
 // attempt that may have executed to the first definite response. Its outcome is
-// NOT_APPLIED only if that is the outcome of every attempt.
+// NOT_APPLIED only if that is the outcome of every attempt, or the call was cancelled.
 func (c *Call) Summarize() Attempt {
 	summary := c.Attempts[0]
 	for _, attempt := range c.Attempts[1:] {
 		switch {
-		case summary.Response.Outcome == onelogv1.Outcome_OUTCOME_NOT_APPLIED:
+		case isCancelled(summary.Response) && !isDefinite(attempt.Response):
+		case summary.Response.Outcome == onelogv1.Outcome_OUTCOME_NOT_APPLIED, isCancelled(attempt.Response) && !isDefinite(summary.Response):
 			summary = attempt
 		case !isDefinite(summary.Response) && isDefinite(attempt.Response):
 			summary.ReturnTime, summary.Response = attempt.ReturnTime, attempt.Response
@@ -65,14 +68,18 @@ func (c *Call) Summarize() Attempt {
 // GetOutcome returns the outcome of Summarize.
 func (c *Call) GetOutcome() onelogv1.Outcome { return c.Summarize().Response.Outcome }
 
-// IsWrite reports whether the request has an operation other than a get.
+// IsWrite reports whether the request has an operation other than a get or check.
 func (c *Call) IsWrite() bool {
 	for _, operation := range c.Request.Operations {
-		if operation.Type != onelogv1.OperationType_OPERATION_TYPE_GET {
+		if isWriteOperation(operation) {
 			return true
 		}
 	}
 	return false
+}
+
+func isWriteOperation(operation *onelogv1.Operation) bool {
+	return operation.Type != onelogv1.OperationType_OPERATION_TYPE_GET && operation.Type != checkType
 }
 
 // GetPartitionKey returns the partition key of the request.

@@ -32,6 +32,11 @@ const (
 	lacksClocks         defect = "starts TTLs 10 s later, as documented"
 	neverExpires        defect = "never expires records"
 	refusesValidRequest defect = "refuses valid requests"
+	forgetsCancellation defect = "executes a request after its cancellation"
+	cancelsApplied      defect = "cancels an identity that has a result"
+	misordersAppends    defect = "assigns digits that fall"
+	ignoresReverse      defect = "ignores reverse"
+	ignoresChecks       defect = "ignores checks"
 )
 
 // memoryStore is a single-node store that loses requests and responses, and
@@ -79,6 +84,9 @@ func (s *memoryStore) Do(_ context.Context, request *onelogv1.Request) *onelogv1
 
 func (s *memoryStore) executeOnce(request *onelogv1.Request) *onelogv1.Response {
 	identity := fmt.Sprint(request.Session.GetClientId(), request.Session.GetSequence(), string(request.Idempotency.GetKey()))
+	if len(request.Operations) > 0 && request.Operations[0].Type == onelogv1.OperationType_OPERATION_TYPE_RESOLVE {
+		return s.resolveIdentity(identity)
+	}
 	if response := s.responses[identity]; response != nil && s.defect != skipsDeduplication {
 		return response
 	}
@@ -90,6 +98,20 @@ func (s *memoryStore) executeOnce(request *onelogv1.Request) *onelogv1.Response 
 	return response
 }
 
+func (s *memoryStore) resolveIdentity(identity string) *onelogv1.Response {
+	stored := s.responses[identity]
+	if stored == nil || s.defect == cancelsApplied {
+		stored = newFailure(onelogv1.Outcome_OUTCOME_NOT_APPLIED, onelogv1.ErrorCode_ERROR_CODE_CANCELLED)
+	}
+	if s.defect != forgetsCancellation {
+		s.responses[identity] = stored
+	}
+	return &onelogv1.Response{
+		Outcome: onelogv1.Outcome_OUTCOME_APPLIED, Results: stored.Results, FailedIndex: stored.FailedIndex,
+		Resolution: &onelogv1.Resolution{Outcome: stored.Outcome, Error: stored.Error},
+	}
+}
+
 func (s *memoryStore) executeRequest(request *onelogv1.Request, records map[string]*onelogv1.Result) *onelogv1.Response {
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED}
 	if request.Scan != nil {
@@ -98,23 +120,34 @@ func (s *memoryStore) executeRequest(request *onelogv1.Request, records map[stri
 				response.Results = append(response.Results, records[key])
 			}
 		}
+		if request.Scan.Reverse && s.defect != ignoresReverse {
+			slices.Reverse(response.Results)
+		}
+		if limit := int(request.Scan.Limit); limit != 0 && len(response.Results) > limit {
+			response.Results, response.More = response.Results[:limit], true
+		}
 		return response
 	}
 	now, original := uint64(time.Now().UnixMilli()), maps.Clone(records)
 	for index, operation := range request.Operations {
 		key := string(operation.Key)
+		if operation.Type == appendType && s.defect == misordersAppends {
+			key += fmt.Sprintf("%020d", 1<<60-s.lastVersion)
+		} else if operation.Type == appendType {
+			key += fmt.Sprintf("%020d", s.lastVersion+1)
+		}
 		current := records[key]
 		if current == nil || current.ExpiresAtMs != 0 && current.ExpiresAtMs <= now && s.defect != neverExpires {
 			current = &onelogv1.Result{}
 		}
 		state := record{isPresent: current.Version != 0, value: string(current.Value), version: current.Version}
-		if !state.satisfiesCondition(operation) {
+		if !state.satisfiesCondition(operation) && (operation.Type != checkType || s.defect != ignoresChecks) {
 			clear(records)
 			maps.Copy(records, original)
 			return &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_CONDITION_FAILED, FailedIndex: uint32(index), Results: []*onelogv1.Result{current}}
 		}
 		s.lastVersion++
-		next := &onelogv1.Result{Key: operation.Key, Version: s.lastVersion, Value: operation.Value}
+		next := &onelogv1.Result{Key: []byte(key), Version: s.lastVersion, Value: operation.Value}
 		if s.defect == restartsVersions {
 			next.Version = current.Version + 1
 		}
@@ -125,7 +158,7 @@ func (s *memoryStore) executeRequest(request *onelogv1.Request, records map[stri
 			next.ExpiresAtMs = now
 		}
 		switch records[key] = next; operation.Type {
-		case onelogv1.OperationType_OPERATION_TYPE_GET:
+		case onelogv1.OperationType_OPERATION_TYPE_GET, checkType:
 			next, records[key] = current, current
 		case onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			next.Version = 0
@@ -141,13 +174,17 @@ func (s *memoryStore) executeRequest(request *onelogv1.Request, records map[stri
 	return response
 }
 
-func recordHistory(t *testing.T, storeDefect defect) (calls History) {
+func recordHistory(t *testing.T, storeDefect defect) History {
+	return recordWorkload(t, storeDefect, false)
+}
+
+func recordWorkload(t *testing.T, storeDefect defect, hasStatements bool) (calls History) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &memoryStore{
 			random: rand.New(rand.NewPCG(1, 1)), defect: storeDefect, oldRecords: map[string]*onelogv1.Result{},
 			records: map[string]*onelogv1.Result{}, responses: map[string]*onelogv1.Response{},
 		}
-		workload := NewWorkload(Config{Clients: []Client{store}, Seed: 1, GroupCount: 1, MeanInterval: 5 * time.Millisecond})
+		workload := NewWorkload(Config{Clients: []Client{store}, Seed: 1, GroupCount: 1, MeanInterval: 5 * time.Millisecond, HasStatements: hasStatements})
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		workload.Run(ctx)
@@ -197,6 +234,26 @@ func TestCheck_DetectsEachDefect(t *testing.T) {
 			require.NotEmpty(t, report.OutputFiles)
 			for _, path := range report.OutputFiles {
 				require.FileExists(t, path)
+			}
+		})
+	}
+}
+
+func TestCheck_DetectsEachDefectOfStatements(t *testing.T) {
+	for storeDefect, expectedChecks := range map[defect][]string{
+		noDefect:            nil,
+		forgetsCancellation: {CheckRetries},
+		cancelsApplied:      {CheckRetries},
+		misordersAppends:    {CheckLinearizable, CheckSerializable},
+		ignoresReverse:      {CheckLinearizable, CheckSerializable},
+		ignoresChecks:       {CheckLinearizable},
+	} {
+		t.Run(string(storeDefect), func(t *testing.T) {
+			report, err := Check(recordWorkload(t, storeDefect, true), CheckOptions{})
+			require.NoError(t, err)
+			require.Equal(t, storeDefect == noDefect, report.ViolationCount == 0, report.String())
+			for _, check := range report.Checks {
+				require.True(t, check.ViolationCount > 0 || !slices.Contains(expectedChecks, check.Name), check.Name)
 			}
 		})
 	}

@@ -32,8 +32,10 @@ func listObservations(request *onelogv1.Request, response *onelogv1.Response) []
 		observed := observation{key: result.Key, version: result.Version, value: result.Value, hasValue: true}
 		if index < len(request.Operations) {
 			operation := request.Operations[index]
-			observed.key = operation.Key
-			observed.isWrite = !hasFailed && operation.Type != onelogv1.OperationType_OPERATION_TYPE_GET
+			if operation.Type != appendType {
+				observed.key = operation.Key
+			}
+			observed.isWrite = !hasFailed && isWriteOperation(operation)
 			switch {
 			case operation.Type == onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 				observed.value = strconv.AppendInt(nil, result.Counter, 10)
@@ -93,8 +95,9 @@ func listPossibleSums(calls History, key []byte) []int64 {
 	return sums
 }
 
-// checkRetries verifies that all definite responses to one identity are equal.
+// checkRetries verifies that all definite responses to one identity are equal, and that a cancellation is final.
 func checkRetries(calls History, result *CheckResult) {
+	checkCancellations(calls, result)
 	for _, call := range calls {
 		first := call.Summarize()
 		for _, attempt := range call.Attempts {

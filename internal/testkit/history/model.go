@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/anishathalye/porcupine"
@@ -24,7 +25,10 @@ type record struct {
 }
 
 // partitionState is the model of one partition key.
-type partitionState [modelKeyCount]record
+type partitionState struct {
+	records [modelKeyCount]record
+	entries entryList
+}
 
 // revealVersion reports whether the record can have this version, and stores it.
 func (r *record) revealVersion(version uint64) bool {
@@ -51,7 +55,9 @@ func (r *record) satisfiesCondition(operation *onelogv1.Operation) bool {
 	case onelogv1.Condition_CONDITION_ABSENT:
 		return !r.isPresent
 	case onelogv1.Condition_CONDITION_PRESENT:
-		return r.isPresent
+		if !r.isPresent {
+			return false
+		}
 	case onelogv1.Condition_CONDITION_VERSION:
 		if !r.isPresent {
 			return operation.ExpectedVersion == 0
@@ -102,17 +108,28 @@ func stepOperations(state partitionState, request *onelogv1.Request, response *o
 	}
 	next := state
 	for index, operation := range request.Operations {
+		if operation.Type == appendType {
+			var result *onelogv1.Result
+			if isApplied {
+				result = response.Results[index]
+			}
+			isValid := next.entries.appendValue(operation, result)
+			if !isValid {
+				return false, state
+			}
+			continue
+		}
 		keyIndex := getKeyIndex(operation.Key)
 		if keyIndex == leaseKey {
 			continue
 		}
-		current := &next[keyIndex]
+		current := &next.records[keyIndex]
 		if !current.satisfiesCondition(operation) {
 			if !isDefinite(response) {
 				return true, state
 			}
 			isValid := !isApplied && int(response.FailedIndex) == index && len(response.Results) == 1 &&
-				state[keyIndex].matchResult(operation, response.Results[0], true)
+				state.records[keyIndex].matchResult(operation, response.Results[0], true)
 			return isValid, state
 		}
 		current.applyOperation(operation)
@@ -123,10 +140,13 @@ func stepOperations(state partitionState, request *onelogv1.Request, response *o
 	return response.Outcome != onelogv1.Outcome_OUTCOME_CONDITION_FAILED, next
 }
 
-func stepScan(state partitionState, response *onelogv1.Response) (bool, partitionState) {
-	results := response.Results
-	for keyIndex := range state {
-		if current := &state[keyIndex]; current.isPresent {
+func stepScan(state partitionState, scan *onelogv1.ScanRequest, response *onelogv1.Response) (bool, partitionState) {
+	if isEntryScan(scan) {
+		return state.entries.matchScan(scan, response), state
+	}
+	results := listAscending(scan, response)
+	for keyIndex := range state.records {
+		if current := &state.records[keyIndex]; current.isPresent {
 			if len(results) == 0 || getKeyIndex(results[0].Key) != keyIndex ||
 				string(results[0].Value) != current.value || !current.revealVersion(results[0].Version) {
 				return false, state
@@ -137,6 +157,16 @@ func stepScan(state partitionState, response *onelogv1.Response) (bool, partitio
 	return len(results) == 0, state
 }
 
+// listAscending returns the results of a scan in the order that a forward scan would have.
+func listAscending(scan *onelogv1.ScanRequest, response *onelogv1.Response) []*onelogv1.Result {
+	if !scan.Reverse {
+		return response.Results
+	}
+	results := slices.Clone(response.Results)
+	slices.Reverse(results)
+	return results
+}
+
 func newModel() porcupine.Model {
 	hashSeed := maphash.MakeSeed()
 	return porcupine.Model{
@@ -144,7 +174,7 @@ func newModel() porcupine.Model {
 		Step: func(state, input, output any) (bool, any) {
 			request, response := input.(*onelogv1.Request), output.(*onelogv1.Response)
 			if request.Scan != nil {
-				return stepScan(state.(partitionState), response)
+				return stepScan(state.(partitionState), request.Scan, response)
 			}
 			return stepOperations(state.(partitionState), request, response)
 		},

@@ -50,7 +50,7 @@ func listVersions(calls History, keyIndex int) (current, stale []timedVersion) {
 	for _, call := range calls {
 		observed := timedVersion{Attempt: call.Summarize(), call: call}
 		// A scan shows absence by omission.
-		isObserved := call.Request.Scan != nil && isDefinite(observed.Response)
+		isObserved := call.Request.Scan != nil && !isEntryScan(call.Request.Scan) && isDefinite(observed.Response)
 		for _, candidate := range listObservations(call.Request, observed.Response) {
 			if getKeyIndex(candidate.key) == keyIndex {
 				observed.version, isObserved = candidate.version, true

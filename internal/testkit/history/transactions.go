@@ -54,6 +54,8 @@ func convertToTransactions(calls History) (transactions []serializability.Transa
 		switch {
 		case !isDefinite(summary.Response) && !transaction.IsUnknown, getConsistency(call.Request) == onelogv1.Consistency_CONSISTENCY_STALE:
 			continue
+		case isEntryScan(call.Request.Scan):
+			transaction.Operations = convertEntryScan(call.Request.Scan, summary.Response)
 		case call.Request.Scan != nil:
 			transaction.Operations = convertScan(call.Request.Scan, summary.Response, keys)
 		case summary.Response.Outcome == onelogv1.Outcome_OUTCOME_CONDITION_FAILED:
@@ -89,12 +91,24 @@ func convertScan(scan *onelogv1.ScanRequest, response *onelogv1.Response, sorted
 	return operations
 }
 
+// convertEntryScan reads the list of entries, if the page has all of them.
+func convertEntryScan(scan *onelogv1.ScanRequest, response *onelogv1.Response) []serializability.Operation {
+	if response.More {
+		return nil
+	}
+	read := serializability.Operation{Type: serializability.ReadList, Key: string(scan.Prefix)}
+	for _, result := range listAscending(scan, response) {
+		read.Values = append(read.Values, string(result.Value))
+	}
+	return []serializability.Operation{read}
+}
+
 // convertDecline reads the key of the failed condition, unless its state comes from a discarded write of the same request.
 func convertDecline(request *onelogv1.Request, response *onelogv1.Response) (operations []serializability.Operation) {
 	earlier := request.Operations[:min(int(response.FailedIndex), len(request.Operations))]
 	for _, observed := range listObservations(request, response) {
 		isDiscarded := slices.ContainsFunc(earlier, func(operation *onelogv1.Operation) bool {
-			return operation.Type != onelogv1.OperationType_OPERATION_TYPE_GET && string(operation.Key) == string(observed.key)
+			return isWriteOperation(operation) && string(operation.Key) == string(observed.key)
 		})
 		if !isDiscarded {
 			operations = append(operations, newReadOperation(observed.key, observed.version, observed.value, observed.hasValue))
@@ -126,8 +140,12 @@ func convertOperations(request *onelogv1.Request, response *onelogv1.Response) (
 			converted.Type = serializability.Delete
 		case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 			converted.Type, converted.Delta, converted.Value = serializability.Increment, operation.Delta, strconv.FormatInt(result.Counter, 10)
+		case checkType:
+			converted = newReadOperation(operation.Key, result.Version, nil, false)
+		case appendType:
+			converted = serializability.Operation{Type: serializability.Append, Key: string(operation.Key), Value: string(operation.Value)}
 		default:
-			// A new type must not pass unchecked. Package serializability also has appends and reads of their lists.
+			// A new type must not pass unchecked.
 			panic(fmt.Sprintf("operation type %v has no conversion", operation.Type))
 		}
 		operations = append(operations, converted)

@@ -22,6 +22,8 @@ const (
 	workersPerGroup = 4
 	maxCallCount    = 120
 	maxUnknownCount = 3
+	// maxEntryCount is the largest page of a scan, which the appends of one partition key stay far below.
+	maxEntryCount = 10_000
 )
 
 const (
@@ -53,6 +55,8 @@ type Config struct {
 	RequestTimeout time.Duration
 	// MaxValueSize bounds the padding of values, in bytes. The default is 200.
 	MaxValueSize int
+	// HasStatements adds appends, checks, reverse scans and resolves, which need format version 5.
+	HasStatements bool
 }
 
 // Workload generates and records calls. Run and Finish must not overlap.
@@ -156,10 +160,18 @@ func (w *Workload) Finish(ctx context.Context) error {
 	for _, current := range w.workers {
 		reads.Go(func() error {
 			for index := current.index % workersPerGroup; index < len(current.group.partitions); index += workersPerGroup {
-				call := current.addCall(current.group.partitions[index].newFullRead(onelogv1.Consistency_CONSISTENCY_LINEARIZABLE))
-				call.IsFinalRead = true
-				if err := w.attemptUntilDefinite(ctx, current, call); err != nil {
-					return err
+				target := current.group.partitions[index]
+				requests := []*onelogv1.Request{target.newFullRead(onelogv1.Consistency_CONSISTENCY_LINEARIZABLE)}
+				if w.config.HasStatements {
+					requests = append(requests, &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: target.getEntryPrefix(), Reverse: true, Limit: maxEntryCount}})
+				}
+				for _, request := range requests {
+					call := current.addCall(request)
+					call.IsFinalRead = true
+					err := w.attemptUntilDefinite(ctx, current, call)
+					if err != nil {
+						return err
+					}
 				}
 			}
 			return nil
@@ -171,7 +183,7 @@ func (w *Workload) Finish(ctx context.Context) error {
 func (w *Workload) attemptUntilDefinite(ctx context.Context, current *worker, call *Call) error {
 	for {
 		response := w.attemptCall(ctx, current, call)
-		if isDefinite(response) || isFinalError(response) {
+		if isDefinite(response) || isFinalError(response) || isCancelled(response) {
 			return nil
 		}
 		if ctx.Err() != nil {
@@ -196,6 +208,12 @@ func (w *Workload) takeTimestamp() time.Duration {
 }
 
 func (w *Workload) attemptCall(ctx context.Context, current *worker, call *Call) *onelogv1.Response {
+	attempt := w.sendRequest(ctx, current, call.Request)
+	call.Attempts = append(call.Attempts, attempt)
+	return attempt.Response
+}
+
+func (w *Workload) sendRequest(ctx context.Context, current *worker, request *onelogv1.Request) Attempt {
 	// A short timeout ends some attempts while they are in the log.
 	timeout := w.config.RequestTimeout
 	if current.random.IntN(4) == 0 {
@@ -204,13 +222,13 @@ func (w *Workload) attemptCall(ctx context.Context, current *worker, call *Call)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	callTime := w.takeTimestamp()
-	response := w.config.Clients[current.random.IntN(len(w.config.Clients))].Do(ctx, call.Request.CloneVT()).CloneVT()
+	response := w.config.Clients[current.random.IntN(len(w.config.Clients))].Do(ctx, request.CloneVT()).CloneVT()
 	response.Id, response.IsReplayed = 0, false
-	call.Attempts = append(call.Attempts, Attempt{callTime, w.takeTimestamp(), response})
+	attempt := Attempt{callTime, w.takeTimestamp(), response}
 	if !isDefinite(response) {
 		time.Sleep(failureBackoff)
 	}
-	return response
+	return attempt
 }
 
 func (w *Workload) runStep(ctx context.Context, current *worker) {
@@ -222,12 +240,19 @@ func (w *Workload) runStep(ctx context.Context, current *worker) {
 		w.attemptCall(ctx, current, current.idempotentCalls[current.random.IntN(len(current.idempotentCalls))])
 		return
 	}
-	target, request := current.group.generateRequest(current.random, w.config.MaxValueSize)
+	target, request := current.group.generateRequest(current.random, &w.config)
 	call := current.addCall(request)
 	if call.IsWrite() {
 		current.assignIdentity(call)
 	}
+	canResolve := w.config.HasStatements && request.Idempotency != nil
+	if canResolve && current.random.IntN(10) == 0 {
+		w.resolveCall(ctx, current, call)
+	}
 	response := w.attemptCall(ctx, current, call)
+	if canResolve && (!isDefinite(response) || current.random.IntN(4) == 0) && current.random.IntN(2) == 0 {
+		w.resolveCall(ctx, current, call)
+	}
 
 	current.group.mutex.Lock()
 	target.observeResponse(request, response)
@@ -245,7 +270,7 @@ func (w *Workload) runStep(ctx context.Context, current *worker) {
 
 // generateRequest returns a request for the newest partition, or sometimes for
 // an older one, whose records are more likely to have been flushed.
-func (g *group) generateRequest(random *rand.Rand, maxValueSize int) (*partition, *onelogv1.Request) {
+func (g *group) generateRequest(random *rand.Rand, config *Config) (*partition, *onelogv1.Request) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	count := len(g.partitions)
@@ -257,10 +282,13 @@ func (g *group) generateRequest(random *rand.Rand, maxValueSize int) (*partition
 		target = g.partitions[random.IntN(len(g.partitions))]
 	}
 	target.callCount++
+	if config.HasStatements && random.IntN(3) == 0 {
+		return target, target.newStatementRequest(random)
+	}
 	if target.unknownCount >= maxUnknownCount || random.IntN(3) == 0 {
 		return target, target.newRead(random)
 	}
-	return target, target.newWrite(random, maxValueSize)
+	return target, target.newWrite(random, config.MaxValueSize)
 }
 
 func (w *worker) addCall(request *onelogv1.Request) *Call {
