@@ -117,6 +117,28 @@ func TestPayment_IsSettledAfterRefusedAttempts(t *testing.T) {
 	}
 }
 
+func TestStatement_ListsEachPostOnceAndNewestFirst(t *testing.T) {
+	b, statement := startBank(t), buildExample(t, "statement")
+	for index := 1; index <= 4; index++ {
+		for range 2 {
+			b.requireOutput(fmt.Sprint("posted: balance ", 100-10*index), statement, fmt.Sprintf("post alice e%d -10", index))
+		}
+	}
+	b.requireOutput("already posted", statement, "cancel alice e4")
+	b.requireOutput("never posted", statement, "cancel alice e5")
+	b.requireError("cancelled", statement, "post alice e5 -10")
+	b.requireError("insufficient funds", statement, "post alice e6 -61")
+	b.requireError("does not exist", statement, "post bob e7 10")
+	b.RequireSuccess("put", "{acct:alice}/frozen", "")
+	b.requireError("frozen", statement, "post alice e8 10")
+
+	output, err := b.runProgram(statement, "list alice")
+	require.NoError(t, err, output)
+	entries, cursor, _ := strings.Cut(output, "cursor: ")
+	require.Equal(t, "-10 e4\n-10 e3\n-10 e2\n", entries)
+	b.requireOutput("-10 e1", statement, "list alice "+cursor)
+}
+
 func TestTransfer_MovesMoneyOnceWhenTheCallerCrashesAfterAnyStep(t *testing.T) {
 	getShard := func(key string) uint32 { return keyspace.GetShard(keyspace.GetSlot([]byte(key)), shardCount) }
 	require.NotEqual(t, getShard("acct:alice"), getShard("acct:bob"))

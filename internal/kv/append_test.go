@@ -50,6 +50,12 @@ func TestAppend_SkipsKeysThatACallerHasPut(t *testing.T) {
 	}
 }
 
+func TestAppend_SkipsKeysThatItsRequestNames(t *testing.T) {
+	shard, message := newTestShard(t), buildPut(formatEntryKey(2), []byte("put"), 0)
+	message.Operations = append(message.Operations, buildAppend().Operations[0], buildGet(formatEntryKey(3)))
+	require.Equal(t, formatEntryKey(4), string(shard.executeRequest(message).Results[1].Key))
+}
+
 func TestAppend_NeedsOneFetchWhileOtherWritesTakeVersions(t *testing.T) {
 	shard := newTestShard(t)
 	shard.scratch.MayContain = nil
