@@ -34,7 +34,7 @@ var statementMutations = []mutation{
 	{
 		name:         "cancellation_is_not_stored",
 		replacements: []replacement{{"internal/kv/idempotency.go", "response = newResolution(storedResponse, first)", "return newResolution(storedResponse, first)"}},
-		tests:        []testName{{"internal/testkit/sim", "TestSimulation_KeepsPromisesOfStatementsUnderRandomFaults"}},
+		tests:        []testName{{"internal/testkit/sim", "TestSimulation_KeepsPromisesOfStatementsUnderFaults"}},
 	},
 	{
 		name:         "resolve_reveals_results",

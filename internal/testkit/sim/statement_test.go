@@ -11,7 +11,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-func TestSimulation_KeepsPromisesOfStatementsUnderRandomFaults(t *testing.T) {
+func TestSimulation_KeepsPromisesOfStatementsUnderFaults(t *testing.T) {
 	seeds := []uint64{1, 2, 3, 4}
 	if *seedFlag != 0 {
 		seeds = []uint64{*seedFlag}
