@@ -2,9 +2,13 @@ package keyspace
 
 import (
 	"encoding/binary"
+	"errors"
+	"slices"
 
-	"github.com/dorellpay/onelog/internal/wire"
+	"google.golang.org/protobuf/encoding/protowire"
 )
+
+var errMalformedRecord = errors.New("malformed encoding of a record")
 
 // Record is the value of every key but the state key. The zero Record is an
 // absent key, and its encoding is empty.
@@ -36,7 +40,7 @@ func AppendRecord(buffer []byte, record Record) []byte {
 		return append(binary.AppendUvarint(buffer, record.Version), record.Value...)
 	}
 	buffer = binary.AppendUvarint(append(buffer, extendedVersion), record.Version)
-	return append(wire.AppendBytes(buffer, record.Extension), record.Value...)
+	return append(protowire.AppendBytes(buffer, record.Extension), record.Value...)
 }
 
 // DecodeRecord decodes a record. Its value and extension alias data.
@@ -44,14 +48,20 @@ func DecodeRecord(data []byte) (Record, error) {
 	if len(data) == 0 {
 		return Record{}, nil
 	}
-	decoder := wire.NewDecoder(data)
-	record := Record{ExpiresAt: decoder.ReadUvarint(), Version: decoder.ReadUvarint()}
-	if record.Version == extendedVersion {
-		record.Version, record.Extension = decoder.ReadUvarint(), decoder.ReadBytes()
-		if record.Version == 0 || len(record.Extension) == 0 {
-			decoder.Fail()
-		}
+	expiresAt, expirySize := binary.Uvarint(data)
+	version, versionSize := binary.Uvarint(data[max(expirySize, 0):])
+	if expirySize <= 0 || versionSize <= 0 {
+		return Record{}, errMalformedRecord
 	}
-	record.Value = decoder.ReadRaw(decoder.Len())
-	return record, decoder.Err()
+	record, remaining := Record{ExpiresAt: expiresAt, Version: version}, slices.Clip(data[expirySize+versionSize:])
+	if version == extendedVersion {
+		record.Version, versionSize = binary.Uvarint(remaining)
+		extension, extensionSize := protowire.ConsumeBytes(remaining[max(versionSize, 0):])
+		if record.Version == 0 || len(extension) == 0 {
+			return Record{}, errMalformedRecord
+		}
+		record.Extension, remaining = slices.Clip(extension), remaining[versionSize+extensionSize:]
+	}
+	record.Value = remaining
+	return record, nil
 }

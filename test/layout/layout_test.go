@@ -77,3 +77,11 @@ func TestConsensus_DoesNotDependOnRequests(t *testing.T) {
 	require.NotContains(t, dependencies, modulePrefix+"internal/kv")
 	require.NotContains(t, dependencies, modulePrefix+"internal/request")
 }
+
+func TestClient_LinksNeitherRaftNorPebble(t *testing.T) {
+	dependencies := listPackages(t, "Deps", "client")[modulePrefix+"client"]
+	require.Contains(t, dependencies, modulePrefix+"internal/router")
+	for _, dependency := range dependencies {
+		require.NotRegexp(t, `^(go\.etcd\.io/raft|github\.com/cockroachdb/pebble)`, dependency)
+	}
+}
