@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
+	"time"
 )
 
 const (
@@ -254,3 +255,11 @@ func (l *Limiter) continueOverload(ended window, requestCount int) {
 
 // HasBacklog reports whether UpdateLimit must run again, even if no request arrives.
 func (l *Limiter) HasBacklog() bool { return l.windowCount > 0 || l.backlogPeriod.durationMs > 0 }
+
+// estimateDrainTime returns the time that requestCount requests take, if the backlog has been growing or is limited.
+func (l *Limiter) estimateDrainTime(requestCount int) (drainTime time.Duration, isGrowing bool) {
+	if l.limit == 0 && l.windowCount < minGrowthWindowCount {
+		return 0, false
+	}
+	return time.Duration(int64(requestCount)*l.growth.durationMs/int64(max(l.growth.finishedCount, 1))) * time.Millisecond, true
+}

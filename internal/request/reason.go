@@ -29,16 +29,17 @@ const (
 	ReasonClientClosed      = onelogv1.RefusalReason_REFUSAL_REASON_CLIENT_CLOSED
 	ReasonAbandoned         = onelogv1.RefusalReason_REFUSAL_REASON_ABANDONED
 	ReasonDiskFull          = onelogv1.RefusalReason_REFUSAL_REASON_DISK_FULL
+	ReasonNodeBacklog       = onelogv1.RefusalReason_REFUSAL_REASON_NODE_BACKLOG
 
 	// ReasonCount exceeds every reason of this release.
-	ReasonCount = ReasonDiskFull + 1
+	ReasonCount = ReasonNodeBacklog + 1
 )
 
 // GetReasonCode returns the error code that goes with reason.
 func GetReasonCode(reason onelogv1.RefusalReason) onelogv1.ErrorCode {
 	switch reason {
 	case ReasonShardLimit, ReasonShardBacklog, ReasonWorkerLimit, ReasonScanLimit, ReasonFlushRate,
-		ReasonSessionLimit, ReasonNodeMemory, ReasonClientMemory, ReasonClientBacklog, ReasonAbandoned, ReasonDiskFull:
+		ReasonSessionLimit, ReasonNodeMemory, ReasonClientMemory, ReasonClientBacklog, ReasonAbandoned, ReasonDiskFull, ReasonNodeBacklog:
 		return onelogv1.ErrorCode_ERROR_CODE_OVERLOADED
 	default:
 		return onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE

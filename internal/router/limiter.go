@@ -24,6 +24,8 @@ type callLimiter struct {
 	callCount, callLimit, refusedCount atomic.Int64
 	// hotSlot is 0, or 1 more than the slot that has most of the recent calls.
 	hotSlot atomic.Int32
+	// lastLink is nil, or the link of the latest attempt. New calls are shed at the ratio of its node.
+	lastLink atomic.Pointer[link]
 	// The shard's mutex guards the majority vote that finds it.
 	candidateSlot, voteCount uint16
 }
@@ -80,6 +82,10 @@ func (s *shard) admitCall(slot uint16, isRead bool) (failure *onelogv1.Error) {
 		failure = request.NewRefusalError(request.ReasonClientMemory, s.router.fullMessage)
 	case !admission.IsWithinLimit(int(l.callCount.Load())+1, l.getSlotLimit(slot)):
 		failure = newBacklogError()
+	case l.lastLink.Load().shedCall(isRead):
+		// The node's controller counts this arrival. Here it would look like an overload of the shard.
+		s.router.overloadCount.Add(1)
+		return newShedError()
 	default:
 		return nil
 	}

@@ -77,6 +77,8 @@ type link struct {
 	dropConnection context.CancelFunc
 
 	inFlight flightTable
+
+	readShedder, writeShedder shedder
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {

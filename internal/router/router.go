@@ -209,6 +209,8 @@ func (r *Router) getShard(id uint32) *shard {
 	s := &shard{router: r, id: id, nextSequence: 1, probeCursor: id}
 	if table := r.table.Load(); len(table.getReplicas(id)) > 0 {
 		s.leader = table.links[table.getReplicas(id)[0]]
+		s.readLimiter.setLastLink(s.leader)
+		s.writeLimiter.setLastLink(s.leader)
 	}
 	pointer.CompareAndSwap(nil, s)
 	return pointer.Load()

@@ -187,6 +187,7 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 		s.nextWriteAt = now + throttledWriteInterval
 	}
 	c.dispatchedAt = now
+	s.getLimiter(c.isRead).setLastLink(c.link)
 	c.link.startLink()
 	return c.link, next
 }
@@ -288,7 +289,8 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	case response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || s.getLimiter(c.isRead).GetLimit() != 0 || !r.retryBudget.takeRetry()) {
+		isLasting := s.getLimiter(c.isRead).GetLimit() != 0 || source.getShedder(c.isRead).permille.Load() != 0
+		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || isLasting || !r.retryBudget.takeRetry()) {
 			return false
 		}
 		c.retryAt = now + getBackoff(c.overloadCount, minRetryDelay<<maxOverloadRetryCount)

@@ -96,6 +96,7 @@ func (l *link) runStream() error {
 func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, isFirst bool) []attempt {
 	now := l.router.getNow()
 	answered = l.inFlight.takeAnswered(batch.Responses, answered)
+	l.adoptShedding(batch, now)
 
 	l.mutex.Lock()
 	l.receivedAt.Store(int64(now))
@@ -233,7 +234,7 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 	now, wallMs := l.router.getNow(), time.Now().UnixMilli()
 	buffer = slices.Grow(buffer[:0], rpc.FrameHeaderSize+maxFramingSize+size)[:rpc.FrameHeaderSize]
 	buffer = appendVarintField(buffer, rpc.BatchDisableForwardingField, protowire.EncodeBool(!attempts[0].allowsForwarding))
-	buffer = l.appendSentAt(buffer, now)
+	buffer = l.appendShedCounts(l.appendSentAt(buffer, now))
 	for _, a := range attempts {
 		var storage [maxFramingSize]byte
 		suffix := appendVarintField(storage[:0], rpc.RequestIDField, a.id)

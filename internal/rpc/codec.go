@@ -16,6 +16,8 @@ const (
 	BatchRequestsField          protowire.Number = 1
 	BatchDisableForwardingField protowire.Number = 2
 	BatchSentAtField            protowire.Number = 3
+	BatchShedWriteCountField    protowire.Number = 8
+	BatchShedReadCountField     protowire.Number = 9
 	RequestIDField              protowire.Number = 1
 	requestOperationsField      protowire.Number = 2
 	RequestSessionField         protowire.Number = 4

@@ -23,6 +23,8 @@ type caller struct {
 	// Either queue or unary receives the responses, and the other is nil.
 	queue *responseQueue
 	unary *unaryCall
+	// flows is the client's state in the node's admission control.
+	flows *clientFlows
 	// clientID is the last session ID, and boundClientID its form for the principal. Only admitRequest uses them.
 	clientID, boundClientID uint64
 }
@@ -33,8 +35,8 @@ type requestBatch struct {
 	*caller
 	// view is nil if the node has no topology.
 	view *clusterView
-	// sentAt is the server's uptime from which the timeouts count.
-	sentAt time.Duration
+	// sentAt is the server's uptime from which the timeouts count, and readAt that of the decoding.
+	sentAt, readAt time.Duration
 	// deadline is 0, or the server's uptime at which a request without timeout_ms ends.
 	deadline time.Duration
 	// clientLoad is the number of the client's unanswered requests, with this batch.
@@ -49,6 +51,7 @@ type requestBatch struct {
 // startExchanges is the entry of the request path. Each of exchanges has its message, arrival and startTime.
 // calls is an empty buffer, which it returns for reuse.
 func (b *requestBatch) startExchanges(exchanges []exchange, calls []node.Call, now time.Duration) []node.Call {
+	b.readAt = now
 	for index := range exchanges {
 		e := &exchanges[index]
 		e.batch, e.account, e.clientLimit = b, b.connection.memory.Results, e.message.MaxResultSize
@@ -58,6 +61,9 @@ func (b *requestBatch) startExchanges(exchanges []exchange, calls []node.Call, n
 			e.finishExchange(request.NewRefusal(e.message.Id, failure))
 		case b.unary != nil && needsLeader(e.message) && b.view.isLedElsewhere(e.shard):
 			e.startForwarding()
+		case !e.enterController():
+			b.server.config.Node.CountRefusal(request.ReasonNodeBacklog)
+			e.finishExchange(newBacklogRefusal(e.message.Id))
 		default:
 			calls = append(calls, e.prepareLocalCall(now))
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
@@ -14,7 +15,7 @@ import (
 // and HTTP. A protocol only decodes and charges a message, calls requestBatch.startExchanges, and encodes the response.
 //
 //  1. admitRequest validates, authorizes and dates the request, and finds its shard.
-//  2. The local node gets the first attempt.
+//  2. The local node gets the first attempt, unless its admission controller refuses that.
 //  3. handleReply repeats the attempt with a renewed retry deadline or epoch, or with memory for larger results.
 //     If the local node cannot serve the request, the router gets it.
 //  4. finishExchange corrects the outcome, and hands the response to the protocol.
@@ -45,6 +46,8 @@ type exchange struct {
 	isProbe, isForwarded, isUnknown bool
 	// isLocal is set while the local node has the attempt. Unlike the other steps, that can outlast the deadline.
 	isLocal bool
+	// controller is nil unless it counts the local attempt.
+	controller *admission.Controller
 	retryDeadline
 }
 
@@ -81,6 +84,7 @@ func (e *exchange) prepareLocalCall(now time.Duration) node.Call {
 
 // Reply implements node.Sink. A nil response ends a wait for memory.
 func (e *exchange) Reply(response *onelogv1.Response) {
+	e.leaveController(response)
 	if unary := e.batch.unary; unary != nil {
 		unary.postReply(response)
 		return

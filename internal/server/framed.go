@@ -270,6 +270,7 @@ func (f *framedConnection) setOutputBlocked(isBlocked bool) {
 func (f *framedConnection) encodeMessage() {
 	batch := onelogv1.ResponseBatch{Draining: f.queue.isDraining.Load(), NodeId: f.unsentNodeID}
 	f.unsentNodeID = 0
+	f.server.advertiseShedding(&batch, &f.queue.flows)
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
 	size := rpc.FrameHeaderSize + batch.SizeVT()
 	frame := slices.Grow(f.frame[:0], size)[:size]

@@ -34,6 +34,7 @@ type responseQueue struct {
 	emptied chan struct{}
 	// isDraining asks the client, with each further message, to close its side of the stream.
 	isDraining atomic.Bool
+	flows      clientFlows
 
 	mutex  sync.Mutex
 	queued queuedResponses

@@ -74,6 +74,7 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 			if err == nil {
 				var requestBytes, resultBytes int64
 				batch.Responses, requestBytes, resultBytes = taken.takeMessage()
+				s.advertiseShedding(batch, &queue.flows)
 				err = sender.sendMessage(batch, requestBytes, resultBytes)
 				clear(batch.Responses)
 				batch.NodeId = 0
@@ -107,7 +108,7 @@ func newStreamReceiver(receiver messageReceiver, queue *responseQueue, principal
 	receiver.connection = queue.connection
 	return streamReceiver{messageReceiver: receiver, queue: queue, caller: &caller{
 		server: receiver.server, connection: queue.connection, ctx: receiver.ctx, principal: principal,
-		metrics: &receiver.server.metrics.stream, queue: queue,
+		metrics: &receiver.server.metrics.stream, queue: queue, flows: &queue.flows,
 	}}
 }
 
@@ -153,6 +154,7 @@ func (r *streamReceiver) submitBatch(batch *onelogv1.RequestBatch, messageBytes 
 		caller: r.caller, view: r.server.loadView(), allowsForwarding: !batch.DisableForwarding, messageBytes: messageBytes, pendingCount: count,
 		sentAt: now - r.transit.measureDelay(batch.SentAtMs, now), clientLoad: uint32(r.queue.addPending(count)),
 	}
+	r.caller.recordShed(batch, now)
 	r.server.metrics.batchSize.Observe(float64(count))
 	exchanges := make([]exchange, count)
 	for index, message := range batch.Requests {

@@ -35,7 +35,7 @@ type unaryCall struct {
 func (s *Server) startUnaryCall(c *connection, principal *security.Principal, metrics *protocolMetrics) *unaryCall {
 	c.beginRequest()
 	u := &unaryCall{replies: make(chan *onelogv1.Response, 1)}
-	u.caller = caller{server: s, connection: c, principal: principal, metrics: metrics, unary: u}
+	u.caller = caller{server: s, connection: c, principal: principal, metrics: metrics, unary: u, flows: &s.unaryFlows}
 	u.batch = requestBatch{caller: &u.caller, allowsForwarding: true}
 	u.exchanges[0] = exchange{batch: &u.batch, startTime: s.getUptime(), retryDeadline: retryDeadline{arrival: s.pauses.getArrival()}}
 	return u

@@ -370,6 +370,7 @@ const (
 	RefusalReason_REFUSAL_REASON_CLIENT_BACKLOG RefusalReason = 10
 	RefusalReason_REFUSAL_REASON_ABANDONED      RefusalReason = 20
 	RefusalReason_REFUSAL_REASON_DISK_FULL      RefusalReason = 21
+	RefusalReason_REFUSAL_REASON_NODE_BACKLOG   RefusalReason = 22
 	// With ERROR_CODE_UNAVAILABLE.
 	RefusalReason_REFUSAL_REASON_NO_MAJORITY        RefusalReason = 11
 	RefusalReason_REFUSAL_REASON_COMMIT_STALLED     RefusalReason = 12
@@ -398,6 +399,7 @@ var (
 		10: "REFUSAL_REASON_CLIENT_BACKLOG",
 		20: "REFUSAL_REASON_ABANDONED",
 		21: "REFUSAL_REASON_DISK_FULL",
+		22: "REFUSAL_REASON_NODE_BACKLOG",
 		11: "REFUSAL_REASON_NO_MAJORITY",
 		12: "REFUSAL_REASON_COMMIT_STALLED",
 		5:  "REFUSAL_REASON_THROTTLED",
@@ -422,6 +424,7 @@ var (
 		"REFUSAL_REASON_CLIENT_BACKLOG":     10,
 		"REFUSAL_REASON_ABANDONED":          20,
 		"REFUSAL_REASON_DISK_FULL":          21,
+		"REFUSAL_REASON_NODE_BACKLOG":       22,
 		"REFUSAL_REASON_NO_MAJORITY":        11,
 		"REFUSAL_REASON_COMMIT_STALLED":     12,
 		"REFUSAL_REASON_THROTTLED":          5,
@@ -1694,9 +1697,12 @@ type RequestBatch struct {
 	DisableForwarding bool `protobuf:"varint,2,opt,name=disable_forwarding,json=disableForwarding,proto3" json:"disable_forwarding,omitempty"`
 	// Optional: the sender's monotonic clock, with any origin. By how much later than
 	// the stream's fastest batch this one arrives counts against its timeouts and call ages.
-	SentAtMs      uint64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentAtMs uint64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// The writes and reads that the sender has shed since its previous batch: see ResponseBatch.
+	ShedWriteCount uint32 `protobuf:"varint,8,opt,name=shed_write_count,json=shedWriteCount,proto3" json:"shed_write_count,omitempty"`
+	ShedReadCount  uint32 `protobuf:"varint,9,opt,name=shed_read_count,json=shedReadCount,proto3" json:"shed_read_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -1750,6 +1756,20 @@ func (x *RequestBatch) GetSentAtMs() uint64 {
 	return 0
 }
 
+func (x *RequestBatch) GetShedWriteCount() uint32 {
+	if x != nil {
+		return x.ShedWriteCount
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetShedReadCount() uint32 {
+	if x != nil {
+		return x.ShedReadCount
+	}
+	return 0
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -1757,9 +1777,13 @@ type ResponseBatch struct {
 	// side and use a new stream. The node answers all earlier requests before it ends this one.
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The Routing.Node.id of the sender, in the first batch of a stream. Older releases omit it.
-	NodeId        uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The node is overloaded. For 1 s, or until its next batch, the client should refuse this share of
+	// its new writes and reads for the node, chosen at random, instead of sending them. At most 990.
+	ShedWritePermille uint32 `protobuf:"varint,8,opt,name=shed_write_permille,json=shedWritePermille,proto3" json:"shed_write_permille,omitempty"`
+	ShedReadPermille  uint32 `protobuf:"varint,9,opt,name=shed_read_permille,json=shedReadPermille,proto3" json:"shed_read_permille,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -1809,6 +1833,20 @@ func (x *ResponseBatch) GetDraining() bool {
 func (x *ResponseBatch) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetShedWritePermille() uint32 {
+	if x != nil {
+		return x.ShedWritePermille
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetShedReadPermille() uint32 {
+	if x != nil {
+		return x.ShedReadPermille
 	}
 	return 0
 }
@@ -2821,16 +2859,20 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\x8b\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xdd\x01\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\"w\n" +
+	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\x12(\n" +
+	"\x10shed_write_count\x18\b \x01(\rR\x0eshedWriteCount\x12&\n" +
+	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\"\xd5\x01\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\rR\x06nodeId\"X\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12.\n" +
+	"\x13shed_write_permille\x18\b \x01(\rR\x11shedWritePermille\x12,\n" +
+	"\x12shed_read_permille\x18\t \x01(\rR\x10shedReadPermille\"X\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +
@@ -2947,7 +2989,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12ERROR_CODE_TIMEOUT\x10\v\x12\x1b\n" +
 	"\x17ERROR_CODE_RESULT_LIMIT\x10\f\x12\x18\n" +
-	"\x14ERROR_CODE_CANCELLED\x10\r*\xe8\x05\n" +
+	"\x14ERROR_CODE_CANCELLED\x10\r*\x89\x06\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_SHARD_LIMIT\x10\x01\x12 \n" +
@@ -2961,7 +3003,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x1dREFUSAL_REASON_CLIENT_BACKLOG\x10\n" +
 	"\x12\x1c\n" +
 	"\x18REFUSAL_REASON_ABANDONED\x10\x14\x12\x1c\n" +
-	"\x18REFUSAL_REASON_DISK_FULL\x10\x15\x12\x1e\n" +
+	"\x18REFUSAL_REASON_DISK_FULL\x10\x15\x12\x1f\n" +
+	"\x1bREFUSAL_REASON_NODE_BACKLOG\x10\x16\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_NO_MAJORITY\x10\v\x12!\n" +
 	"\x1dREFUSAL_REASON_COMMIT_STALLED\x10\f\x12\x1c\n" +
 	"\x18REFUSAL_REASON_THROTTLED\x10\x05\x12 \n" +

@@ -391,6 +391,8 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r := new(RequestBatch)
 	r.DisableForwarding = m.DisableForwarding
 	r.SentAtMs = m.SentAtMs
+	r.ShedWriteCount = m.ShedWriteCount
+	r.ShedReadCount = m.ShedReadCount
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -416,6 +418,8 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r := new(ResponseBatch)
 	r.Draining = m.Draining
 	r.NodeId = m.NodeId
+	r.ShedWritePermille = m.ShedWritePermille
+	r.ShedReadPermille = m.ShedReadPermille
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -1289,6 +1293,12 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	if this.SentAtMs != that.SentAtMs {
 		return false
 	}
+	if this.ShedWriteCount != that.ShedWriteCount {
+		return false
+	}
+	if this.ShedReadCount != that.ShedReadCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1326,6 +1336,12 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		return false
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.ShedWritePermille != that.ShedWritePermille {
+		return false
+	}
+	if this.ShedReadPermille != that.ShedReadPermille {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2788,6 +2804,16 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShedReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedReadCount))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.ShedWriteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedWriteCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SentAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentAtMs))
 		i--
@@ -2847,6 +2873,16 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShedReadPermille != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedReadPermille))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.ShedWritePermille != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedWritePermille))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.NodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
@@ -4132,6 +4168,12 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.SentAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtMs))
 	}
+	if m.ShedWriteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedWriteCount))
+	}
+	if m.ShedReadCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedReadCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4153,6 +4195,12 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.NodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
+	}
+	if m.ShedWritePermille != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedWritePermille))
+	}
+	if m.ShedReadPermille != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedReadPermille))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7228,6 +7276,44 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedWriteCount", wireType)
+			}
+			m.ShedWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedWriteCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedReadCount", wireType)
+			}
+			m.ShedReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7348,6 +7434,44 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedWritePermille", wireType)
+			}
+			m.ShedWritePermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedWritePermille |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedReadPermille", wireType)
+			}
+			m.ShedReadPermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedReadPermille |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12206,6 +12330,44 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedWriteCount", wireType)
+			}
+			m.ShedWriteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedWriteCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedReadCount", wireType)
+			}
+			m.ShedReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12326,6 +12488,44 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedWritePermille", wireType)
+			}
+			m.ShedWritePermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedWritePermille |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedReadPermille", wireType)
+			}
+			m.ShedReadPermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedReadPermille |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,231 @@
+package admission
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// updateInterval is half of a Limiter's window.
+	updateInterval = (windowMs + 1) / 2 * time.Millisecond
+	// The limit for a client beyond its fair share, and for one within it, in percent of the Limiter's.
+	heavyLimitPercent, lightLimitPercent = 150, 200
+	// A shard counts with at most 1/hotShardDivisor of the limit. Its leader's own Limiter refuses its excess.
+	hotShardDivisor = 4
+	// A request that has waited for longer than queueDelay before it is read gets a lower limit, down to 1/lateLimitDivisor.
+	queueDelay, lateLimitDivisor = queueDelayMs * time.Millisecond, 4
+	// maxTransitDelay bounds the effect of one client's wrong clock on the estimate of the unread requests.
+	maxTransitDelay = 5 * time.Second
+	// minGrowthWindowCount windows of a growing backlog are more than one burst or one short stall.
+	minGrowthWindowCount = 3
+	// stallUpdateCount updates without a result for a shard, but with results for others, mark that shard as stalled.
+	stallUpdateCount = 4
+)
+
+// Request describes a request that the node has just read.
+type Request struct {
+	Client *Client
+	Shard  uint32
+	// TransitDelay is the time that it has waited in the network and in sockets.
+	TransitDelay time.Duration
+	// Timeout includes TransitDelay. It is 0 if the caller waits indefinitely.
+	Timeout time.Duration
+}
+
+// Result is the end of an admitted request.
+type Result uint8
+
+const (
+	// ResultServed is a request that its shard has executed.
+	ResultServed Result = iota
+	// ResultRefused is a request that a later limit has refused, or that has timed out in a queue.
+	ResultRefused
+	// ResultRedirected is a request that this node cannot serve at any load.
+	ResultRedirected
+)
+
+// shardLoad counts a shard's admitted requests without a result.
+type shardLoad struct {
+	requestCount int32
+	// idleUpdateCount counts the updates since the shard last had a result or no request, up to stallUpdateCount.
+	idleUpdateCount uint8
+}
+
+// interval has the sums since the last update.
+type interval struct {
+	readCount, admittedCount, servedCount, redirectedCount, shedCount int
+	transitDelay, latency                                             time.Duration
+}
+
+// Controller admits a node's reads, or its writes, from all clients and for all shards. See journal/node-admission.md.
+//
+// No client or shard among thousands has enough requests to observe an overload, so the Controller applies a Limiter to
+// their sum. That sum includes the requests that clients have shed, and those still in sockets, which by Little's law
+// are the rate of reading times the transit delay. It refuses a request in two cases:
+//   - Under lasting overload, the requests in progress have reached the limit.
+//   - While a backlog grows, the request's expected latency exceeds half of its timeout.
+//
+// Invariants:
+//   - A refusal precedes the request's first attempt, so it is definite.
+//   - Each admitted request ends with one FinishRequest.
+//   - sharedCount is the sum of getSharedCount over all shards, so hot and stalled shards cause no refusal for others.
+//   - Without a growing backlog or an overload nothing is refused. fairShare sheds only after refusals.
+//
+// The zero value is usable, and is safe for concurrent use. All times are of one monotonic clock.
+type Controller struct {
+	mutex   sync.Mutex
+	limiter Limiter
+	share   fairShare
+	// shards is indexed by shard ID.
+	shards                    []shardLoad
+	requestCount, sharedCount int
+	// shardCap is the most that one shard adds to sharedCount, or 0 for no bound.
+	shardCap  int
+	updatedAt time.Duration
+	current   interval
+	// unreadCount estimates the requests in sockets. meanLatency is that of the latest results, from their admission.
+	unreadCount int
+	meanLatency time.Duration
+}
+
+// RecordShed counts the requests that client has refused itself.
+func (c *Controller) RecordShed(client *Client, count uint32, now time.Duration) {
+	if count == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.updateLimits(now)
+	shedCount := int(min(count, maxShedCount))
+	c.current.shedCount += shedCount
+	c.share.recordDemand(client, shedCount, now)
+}
+
+// AdmitRequest reports whether the request may start.
+func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitted bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.updateLimits(now)
+	c.current.readCount++
+	c.current.transitDelay += min(request.TransitDelay, maxTransitDelay)
+	isLight := c.share.recordDemand(request.Client, 1, now)
+	if c.limiter.HasBacklog() {
+		c.limiter.RecordTimeout(uint32(min(request.Timeout.Milliseconds(), math.MaxUint32)))
+	}
+	if !IsWithinLimit(c.sharedCount+1, c.getLimit(request, isLight)) || c.wouldMissDeadline(request) {
+		return false
+	}
+	c.current.admittedCount++
+	if missingCount := int(request.Shard) + 1 - len(c.shards); missingCount > 0 {
+		c.shards = append(c.shards, make([]shardLoad, missingCount)...)
+	}
+	c.addRequests(&c.shards[request.Shard], 1)
+	return true
+}
+
+// getLimit returns 0 without overload. The lower limit for late requests leaves the CPU to the reading of sockets.
+func (c *Controller) getLimit(request Request, isLight bool) int {
+	limit := c.limiter.GetLimit()
+	switch {
+	case limit == 0:
+		return 0
+	case isLight:
+		return limit * lightLimitPercent / 100
+	}
+	delay := min(max(request.TransitDelay, queueDelay), lateLimitDivisor*queueDelay)
+	return max(limit*heavyLimitPercent/100*queueDelayMs/int(delay.Milliseconds()), 2)
+}
+
+// wouldMissDeadline takes the lower of two estimates of the latency. That of the latest results is too high after
+// a stall, and the time for the backlog at the present rate is too high during a slowdown that ends soon.
+func (c *Controller) wouldMissDeadline(request Request) bool {
+	if request.Timeout == 0 || c.sharedCount < minBacklogCount {
+		return false
+	}
+	drainTime, isGrowing := c.limiter.estimateDrainTime(c.sharedCount)
+	return isGrowing && request.TransitDelay+min(drainTime, c.meanLatency) > request.Timeout/2
+}
+
+// FinishRequest ends a request for shard that was admitted at admittedAt.
+func (c *Controller) FinishRequest(shard uint32, result Result, admittedAt, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	load := &c.shards[shard]
+	if load.requestCount == 0 {
+		panic("admission: FinishRequest for a shard without an admitted request")
+	}
+	c.addRequests(load, -1)
+	switch result {
+	case ResultServed:
+		c.sharedCount -= c.getSharedCount(load)
+		load.idleUpdateCount = 0
+		c.sharedCount += c.getSharedCount(load)
+		c.current.servedCount++
+		c.current.latency += now - admittedAt
+		c.limiter.RecordResult((now - admittedAt).Milliseconds())
+	case ResultRedirected:
+		c.current.redirectedCount++
+	case ResultRefused:
+	}
+	c.updateLimits(now)
+}
+
+func (c *Controller) addRequests(load *shardLoad, count int32) {
+	c.sharedCount -= c.getSharedCount(load)
+	load.requestCount += count
+	c.requestCount += int(count)
+	c.sharedCount += c.getSharedCount(load)
+}
+
+func (c *Controller) getSharedCount(load *shardLoad) int {
+	switch {
+	case load.idleUpdateCount == stallUpdateCount:
+		return 0
+	case c.shardCap == 0:
+		return int(load.requestCount)
+	}
+	return min(int(load.requestCount), c.shardCap)
+}
+
+// updateLimits ends the interval if it is long enough. Requests drive it, so an idle node needs no timer.
+func (c *Controller) updateLimits(now time.Duration) {
+	duration := now - c.updatedAt
+	if duration < updateInterval {
+		return
+	}
+	ended, previousUnreadCount := c.current, c.unreadCount
+	c.current, c.updatedAt, c.unreadCount = interval{}, now, int(ended.transitDelay/duration)
+	if c.requestCount == 0 && duration > overloadWindowCount*windowMs*time.Millisecond {
+		c.limiter.Restart(now.Milliseconds())
+		c.share, c.unreadCount, c.shardCap = fairShare{}, 0, 0
+		return
+	}
+	if ended.servedCount > 0 {
+		c.meanLatency = ended.latency / time.Duration(ended.servedCount)
+	}
+	c.limiter.RecordArrivals(max(ended.readCount+ended.shedCount-ended.redirectedCount+c.unreadCount-previousUnreadCount, 0))
+	c.limiter.UpdateLimit(now.Milliseconds(), c.markStalledShards(ended.servedCount > 0)+c.unreadCount)
+	c.shardCap = (c.limiter.GetLimit()*heavyLimitPercent/100 + hotShardDivisor - 1) / hotShardDivisor
+	c.sharedCount = 0
+	for index := range c.shards {
+		c.sharedCount += c.getSharedCount(&c.shards[index])
+	}
+	c.share.updateShare(ended, duration)
+}
+
+// markStalledShards returns the number of requests in progress in the other shards.
+func (c *Controller) markStalledShards(hasResults bool) (requestCount int) {
+	for index := range c.shards {
+		load := &c.shards[index]
+		if load.requestCount == 0 {
+			load.idleUpdateCount = 0
+		} else if hasResults {
+			load.idleUpdateCount = min(load.idleUpdateCount+1, stallUpdateCount)
+		}
+		if load.idleUpdateCount < stallUpdateCount {
+			requestCount += int(load.requestCount)
+		}
+	}
+	return requestCount
+}

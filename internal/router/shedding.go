@@ -1,0 +1,74 @@
+package router
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/admission"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// shedder refuses the share of a link's new reads, or writes, that its node has asked for. It takes no lock.
+type shedder struct {
+	// permille holds until expiresAt.
+	permille  atomic.Uint32
+	expiresAt atomic.Int64
+	// unreportedCount counts the calls that were shed since the last batch.
+	unreportedCount atomic.Uint32
+}
+
+func newShedError() *onelogv1.Error {
+	return request.NewRefusalError(request.ReasonClientBacklog, "the node is overloaded, and has asked this client to send fewer requests")
+}
+
+func (s *shedder) setPermille(permille uint32, now time.Duration) {
+	if permille != 0 || s.permille.Load() != 0 {
+		s.expiresAt.Store(int64(now + admission.ShedLifetime))
+		s.permille.Store(min(permille, admission.MaxShedPermille))
+	}
+}
+
+func (l *link) getShedder(isRead bool) *shedder {
+	if isRead {
+		return &l.readShedder
+	}
+	return &l.writeShedder
+}
+
+func (l *link) adoptShedding(batch *onelogv1.ResponseBatch, now time.Duration) {
+	l.readShedder.setPermille(batch.ShedReadPermille, now)
+	l.writeShedder.setPermille(batch.ShedWritePermille, now)
+}
+
+// shedCall reports whether a new call must be refused, and counts it. It is false for a nil link.
+func (l *link) shedCall(isRead bool) (isShed bool) {
+	if !l.isUsable() {
+		return false
+	}
+	s := l.getShedder(isRead)
+	permille := s.permille.Load()
+	if permille == 0 || rand.Uint32N(1000) >= permille || l.router.getNow() >= time.Duration(s.expiresAt.Load()) {
+		return false
+	}
+	s.unreportedCount.Add(1)
+	return true
+}
+
+func (l *link) appendShedCounts(buffer []byte) []byte {
+	if l.writeShedder.unreportedCount.Load() != 0 {
+		buffer = appendVarintField(buffer, rpc.BatchShedWriteCountField, uint64(l.writeShedder.unreportedCount.Swap(0)))
+	}
+	if l.readShedder.unreportedCount.Load() != 0 {
+		buffer = appendVarintField(buffer, rpc.BatchShedReadCountField, uint64(l.readShedder.unreportedCount.Swap(0)))
+	}
+	return buffer
+}
+
+func (l *callLimiter) setLastLink(target *link) {
+	if l.lastLink.Load() != target {
+		l.lastLink.Store(target)
+	}
+}
