@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"math"
 	"math/rand/v2"
-	"time"
 )
 
 const (
@@ -256,10 +255,10 @@ func (l *Limiter) continueOverload(ended window, requestCount int) {
 // HasBacklog reports whether UpdateLimit must run again, even if no request arrives.
 func (l *Limiter) HasBacklog() bool { return l.windowCount > 0 || l.backlogPeriod.durationMs > 0 }
 
-// estimateDrainTime returns the time that requestCount requests take, if the backlog has been growing or is limited.
-func (l *Limiter) estimateDrainTime(requestCount int) (drainTime time.Duration, isGrowing bool) {
+// getBacklogRate returns the results per second since the backlog began to grow, or 0 unless that is more than one burst or short stall.
+func (l *Limiter) getBacklogRate() float64 {
 	if l.limit == 0 && l.windowCount < minGrowthWindowCount {
-		return 0, false
+		return 0
 	}
-	return time.Duration(int64(requestCount)*l.growth.durationMs/int64(max(l.growth.finishedCount, 1))) * time.Millisecond, true
+	return l.growth.getFinishedIn(1000)
 }

@@ -54,8 +54,10 @@ type shardLoad struct {
 
 // interval has the sums since the last update.
 type interval struct {
-	readCount, admittedCount, servedCount, redirectedCount, shedCount int
-	transitDelay, latency                                             time.Duration
+	readCount, admittedCount, shedCount int
+	// finishedCount includes servedCount and redirectedCount.
+	finishedCount, servedCount, redirectedCount int
+	transitDelay, latency                       time.Duration
 }
 
 // Controller admits a node's reads, or its writes, from all clients and for all shards. See journal/node-admission.md.
@@ -137,14 +139,18 @@ func (c *Controller) getLimit(request Request, isLight bool) int {
 	return max(limit*heavyLimitPercent/100*queueDelayMs/int(delay.Milliseconds()), 2)
 }
 
-// wouldMissDeadline takes the lower of two estimates of the latency. That of the latest results is too high after
-// a stall, and the time for the backlog at the present rate is too high during a slowdown that ends soon.
+// wouldMissDeadline expects the time for the backlog at the present rate. A slowdown can end at any
+// moment, so without a surge of arrivals it expects at most the latency of the latest results.
 func (c *Controller) wouldMissDeadline(request Request) bool {
-	if request.Timeout == 0 || c.sharedCount < minBacklogCount {
+	rate := c.limiter.getBacklogRate()
+	if rate == 0 || request.Timeout == 0 || c.sharedCount < minBacklogCount {
 		return false
 	}
-	drainTime, isGrowing := c.limiter.estimateDrainTime(c.sharedCount)
-	return isGrowing && request.TransitDelay+min(drainTime, c.meanLatency) > request.Timeout/2
+	latency := time.Duration(float64(c.sharedCount) / rate * float64(time.Second))
+	if !c.limiter.growth.isSurgeOver(c.limiter.usual) {
+		latency = min(latency, c.meanLatency)
+	}
+	return request.TransitDelay+latency > request.Timeout/2
 }
 
 // FinishRequest ends a request for shard that was admitted at admittedAt.
@@ -156,6 +162,7 @@ func (c *Controller) FinishRequest(shard uint32, result Result, admittedAt, now 
 		panic("admission: FinishRequest for a shard without an admitted request")
 	}
 	c.addRequests(load, -1)
+	c.current.finishedCount++
 	switch result {
 	case ResultServed:
 		c.sharedCount -= c.getSharedCount(load)
@@ -211,7 +218,7 @@ func (c *Controller) updateLimits(now time.Duration) {
 	for index := range c.shards {
 		c.sharedCount += c.getSharedCount(&c.shards[index])
 	}
-	c.share.updateShare(ended, duration)
+	c.share.updateShare(ended, duration, c.limiter.getBacklogRate()/2)
 }
 
 // markStalledShards returns the number of requests in progress in the other shards.

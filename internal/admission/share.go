@@ -15,11 +15,15 @@ const (
 	maxShedCount = 1 << 20
 	// demandTime is the time constant with which a client's demand decays.
 	demandTime = 250 * time.Millisecond
-	// Clients are asked for surplusFactor times what the node admits. The surplus keeps the
+	// Clients are asked for surplusFactor times what the node finishes. The surplus keeps the
 	// node busy through their random variation, and lets the share grow when it has room.
 	surplusFactor = 1.15
-	// maxShareStep bounds the factor by which one update changes the share.
-	maxShareStep = 2
+	// maxShareStep bounds the factor by which one update raises the share. minDemand keeps it above 0.
+	maxShareStep, minDemand = 2, 0.01
+	// rateSampleCount is about the number of updates that the moving averages cover.
+	rateSampleCount = 4
+	// Each update without a refusal raises the share by growthIncrement more than the previous one, so it triples in 500 ms.
+	growthIncrement = 0.02
 )
 
 // Client is one Controller's state for a stream, or for all unary callers together. The zero value is usable.
@@ -44,9 +48,9 @@ func (c *Client) GetShedPermille(now time.Duration) uint32 {
 // maxDemand, so a flood is shed before any request of a smaller client.
 type fairShare struct {
 	// maxDemand is in the unit of Client.demand. It is 0 while no client needs to shed.
-	maxDemand float64
-	// admittedRate is a moving average, per second.
-	admittedRate float64
+	maxDemand, minGrowth float64
+	// These are moving averages, per second. allowedRate is scaled to the present maxDemand.
+	finishedRate, allowedRate float64
 	// allowedCount is the part of the interval's demand that is within maxDemand, and highestDemand that of its largest client.
 	allowedCount, highestDemand float64
 }
@@ -68,24 +72,34 @@ func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (
 	return s.maxDemand != 0 && ratio == 1 && 2*client.demand <= s.maxDemand
 }
 
-// updateShare moves maxDemand toward the value at which the clients send what the node admits, plus the surplus.
-// It uses the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
-func (s *fairShare) updateShare(ended interval, duration time.Duration) {
-	allowedCount, highestDemand := s.allowedCount, s.highestDemand
+// updateShare moves maxDemand to the value at which the clients send what the node finishes, plus the surplus. It uses
+// the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
+// minRate, per second, holds while refusals or a stall leave the node no time to finish requests.
+func (s *fairShare) updateShare(ended interval, duration time.Duration, minRate float64) {
+	allowedRate, highestDemand := s.allowedCount/duration.Seconds(), s.highestDemand
 	s.allowedCount, s.highestDemand = 0, 0
-	// A stall says nothing about the capacity.
-	if ended.servedCount == 0 || allowedCount == 0 {
+	s.finishedRate += (float64(ended.finishedCount)/duration.Seconds() - s.finishedRate) / rateSampleCount
+	s.allowedRate += (allowedRate - s.allowedRate) / rateSampleCount
+	if allowedRate == 0 {
 		return
 	}
-	s.admittedRate = (s.admittedRate + float64(max(ended.admittedCount, ended.servedCount))/duration.Seconds()) / 2
-	if ended.admittedCount == ended.readCount && (s.maxDemand == 0 || s.maxDemand >= highestDemand) {
-		s.maxDemand = 0
-		return
-	}
+	hasRefusals := ended.admittedCount < ended.readCount
 	if s.maxDemand == 0 || s.maxDemand > highestDemand {
+		if !hasRefusals {
+			s.maxDemand = 0
+			return
+		}
 		s.maxDemand = highestDemand
 	}
-	admittedCount := s.admittedRate * duration.Seconds()
-	step := (surplusFactor*admittedCount + math.Sqrt(admittedCount)) / allowedCount
-	s.maxDemand *= min(max(step, 1.0/maxShareStep), maxShareStep)
+	rate := max(s.finishedRate, minRate)
+	step := (surplusFactor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
+	if hasRefusals {
+		s.minGrowth = 0
+	} else {
+		// The node finishes only what the clients send, so that rate says nothing about its capacity.
+		s.minGrowth += growthIncrement
+		step = max(step, 1+s.minGrowth)
+	}
+	step = max(min(step, maxShareStep), minDemand/s.maxDemand)
+	s.maxDemand, s.allowedRate = s.maxDemand*step, s.allowedRate*step
 }

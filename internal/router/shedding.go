@@ -1,15 +1,20 @@
 package router
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/admission"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
+
+// shedBatchInterval separates the batches for a node that asks for shedding. Small batches would spend its CPU on system calls.
+const shedBatchInterval = 10 * time.Millisecond
 
 // shedder refuses the share of a link's new reads, or writes, that its node has asked for. It takes no lock.
 type shedder struct {
@@ -55,6 +60,13 @@ func (l *link) shedCall(isRead bool) (isShed bool) {
 	}
 	s.unreportedCount.Add(1)
 	return true
+}
+
+// pauseAfterBatch lets the next batch grow.
+func (l *link) pauseAfterBatch(ctx context.Context) {
+	if l.writeShedder.permille.Load() != 0 || l.readShedder.permille.Load() != 0 {
+		_ = clock.Sleep(ctx, shedBatchInterval)
+	}
 }
 
 func (l *link) appendShedCounts(buffer []byte) []byte {

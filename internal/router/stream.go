@@ -209,6 +209,7 @@ func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream, certif
 		if clear(attempts); cap(frame) > maxRetainedFrameSize {
 			frame = nil
 		}
+		l.pauseAfterBatch(ctx)
 	}
 }
 
