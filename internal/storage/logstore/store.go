@@ -58,6 +58,7 @@ type Store struct {
 	spareBytes int64
 	// currentShards have no replica that lags.
 	currentShards map[uint32]bool
+	readers       map[uint64]externalReader
 	// appendLimit bounds the headroom: see LimitAppends.
 	appendLimit int64
 
@@ -115,6 +116,7 @@ func openStore(options Options) (*Store, error) {
 	r.control.startBoot(r.shardFrameNumber)
 	s := &Store{
 		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{}, appendLimit: math.MaxInt64,
+		readers:       map[uint64]externalReader{},
 		initialShards: r.copyShardLogs(), initialNodeState: r.nodeState, boots: r.control.boots,
 		spares:  make(chan *segment, max(spareSegmentCount, len(r.spares))),
 		closing: make(chan struct{}), failed: make(chan struct{}), writerDone: make(chan struct{}),

@@ -69,7 +69,7 @@ func (s *Store) getMaxUnflushedAge() int64 {
 }
 
 // SetCurrent tells whether every replica of a shard keeps up with its leader. The log
-// grows beyond the replay budget only for a shard that is not current, which is the state after Open.
+// grows beyond the replay budget only for an externalReader, or a shard that is not current, which is the state after Open.
 func (s *Store) SetCurrent(shard uint32, isCurrent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -84,7 +84,7 @@ func (m *maintainer) isReusable(oldest *segment) bool {
 		return false
 	}
 	for id, shard := range s.index.shards {
-		if _, found := shard.findExtentIn(oldest); found && !s.currentShards[id] {
+		if i, found := shard.findExtentIn(oldest); found && (!s.currentShards[id] || s.isNeededByReader(id, shard.getLastIndex(i))) {
 			return false
 		}
 	}
