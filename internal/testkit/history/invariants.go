@@ -142,13 +142,14 @@ func checkVersions(calls History, result *CheckResult) {
 
 const missingClockMargin = clock.MaxDeviationMs * time.Millisecond
 
-// hasExpiryFrom reports whether a result has an expiry time of at least minUnixMilli. Only the lease of a partition key has one.
-func hasExpiryFrom(calls History, minUnixMilli int64) bool {
-	return slices.ContainsFunc(calls, func(call *Call) bool {
-		return slices.ContainsFunc(call.Summarize().Response.GetResults(), func(result *onelogv1.Result) bool {
-			return int64(result.ExpiresAtMs) >= minUnixMilli
-		})
-	})
+// findLatestExpiry returns the latest expiry time of any result, or 0. Only the lease of a partition key has one.
+func findLatestExpiry(calls History) (unixMilli int64) {
+	for _, call := range calls {
+		for _, result := range call.Summarize().Response.GetResults() {
+			unixMilli = max(unixMilli, int64(result.ExpiresAtMs))
+		}
+	}
+	return unixMilli
 }
 
 // checkExpiry verifies that the lease is present from its write to its expiry,
@@ -161,8 +162,11 @@ func (c *checker) checkExpiry(calls History, result *CheckResult) {
 	write, ttl := calls[writeIndex].Summarize(), time.Duration(calls[writeIndex].Request.Operations[0].TtlMs)*time.Millisecond
 	presentUntil, absentFrom := write.CallTime+ttl-c.options.ClockTolerance, write.ReturnTime+ttl+c.options.ClockTolerance
 	// A leader that lacks most clocks starts the TTL later by missingClockMargin, and the record's expiry time shows that.
-	if hasExpiryFrom(calls, calls[writeIndex].StartUnixMilli+(ttl+missingClockMargin-c.options.ClockTolerance).Milliseconds()) {
-		absentFrom += missingClockMargin
+	// A slow write has such an expiry time too, so the lease must not outlast it.
+	lifetime := time.Duration(findLatestExpiry(calls)-calls[writeIndex].StartUnixMilli) * time.Millisecond
+	if lifetime >= ttl+missingClockMargin-c.options.ClockTolerance {
+		reportedEnd := calls[writeIndex].Attempts[0].CallTime + lifetime + c.options.ClockTolerance
+		absentFrom = min(max(reportedEnd, absentFrom), absentFrom+missingClockMargin)
 	}
 	for _, call := range calls {
 		read := call.Summarize()
