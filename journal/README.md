@@ -117,6 +117,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [Tests that failed without a defect](intermittent-tests.md) | current |
 | testing | [The store's label failed the test that lists its files](label-fails-file-list-test.md) | current |
 | testing | [Mutations that their tests no longer detected](masked-mutations.md) | current |
+| testing | [Review of the fault tests, the gate and the seams since 9b471f3](review-of-fault-tests-and-seams.md) | current |
 | testing | [What the simulation found](simulation-findings.md) | current |
 | testing | [Simulation seeds: exact replay, and the seeds that have failed](simulation-seeds.md) | current |
 | testing | [The test of a repeated vote intercepted another sync](vote-test-intercepts-other-sync.md) | current |
