@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,7 +34,21 @@ func getDescriptorLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// waitForRouting returns a routing in which each client can connect to every leader.
+// countConnectedNodes returns the connections of one client, which are to the leader and one other replica of each shard.
+func countConnectedNodes(routing *onelogv1.Routing) (nodeCount, maxReplicaCount int) {
+	isConnected := map[uint32]bool{}
+	for index := range 2 {
+		for _, placement := range routing.Shards {
+			maxReplicaCount = max(maxReplicaCount, len(placement.NodeIds))
+			if index < len(placement.NodeIds) && (index == 0 || !slices.ContainsFunc(placement.NodeIds[1:], func(id uint32) bool { return isConnected[id] })) {
+				isConnected[placement.NodeIds[index]] = true
+			}
+		}
+	}
+	return len(isConnected), maxReplicaCount
+}
+
+// waitForRouting returns a routing in which each client can open all its connections.
 // A bulk load, such as the preload, spreads the leaders over all nodes for some seconds.
 func (b descriptorBudget) waitForRouting(ctx context.Context) (*onelogv1.Routing, error) {
 	for waited := time.Duration(0); ; waited += leaderPollInterval {
@@ -41,22 +56,17 @@ func (b descriptorBudget) waitForRouting(ctx context.Context) (*onelogv1.Routing
 		if err != nil {
 			return nil, fmt.Errorf("connect to the cluster: %w", err)
 		}
-		leaders, replicaCount := map[uint32]bool{}, 1
-		for _, placement := range routing.Shards {
-			if len(placement.NodeIds) > 0 {
-				leaders[placement.NodeIds[0]], replicaCount = true, max(replicaCount, len(placement.NodeIds))
-			}
-		}
-		maxLeaderCount := (b.limit - min(reservedDescriptorCount, b.limit/2)) / b.clientCount
+		nodeCount, replicaCount := countConnectedNodes(routing)
+		maxNodeCount := (b.limit - min(reservedDescriptorCount, b.limit/2)) / b.clientCount
 		switch {
-		case len(leaders) <= maxLeaderCount:
+		case nodeCount <= maxNodeCount:
 			if waited > 0 {
 				err = clock.Sleep(ctx, transferDelay)
 			}
 			return routing, err
-		case len(leaders) > maxLeaderCount*replicaCount || waited >= concentrationTimeout:
-			return nil, fmt.Errorf("%d clients need a connection to each of %d leader nodes, but this process may open %d files: raise the limit, or run several processes with disjoint keys",
-				b.clientCount, len(leaders), b.limit)
+		case nodeCount > maxNodeCount*replicaCount || waited >= concentrationTimeout:
+			return nil, fmt.Errorf("%d clients need a connection to each of %d nodes, but this process may open %d files: raise the limit, or run several processes with disjoint keys",
+				b.clientCount, nodeCount, b.limit)
 		}
 		if err := clock.Sleep(ctx, leaderPollInterval); err != nil {
 			return nil, err

@@ -44,6 +44,9 @@ const (
 // The shard has at least one call.
 func (s *shard) probeReplicas(now time.Duration, isUrgent bool) {
 	waited := now - s.head.startedAt
+	if !isUrgent && s.expectsPush() && waited < s.router.saturation.scaleTimeout(pushTimeout, now) {
+		return
+	}
 	interval := min(waited/slowProbeDivisor, maxSlowProbeInterval)
 	// A candidate holds probes during its election, so only late pings prove saturation.
 	backoff := min(probeLatencyFactor*s.probeLatency, maxSlowProbeInterval, s.router.saturation.scaleTimeout(maxProbeBackoff, now))

@@ -7,7 +7,8 @@
 // load. Instead the router sends one probe per shard to other replicas, and
 // moves the shard's requests only when another node proves to be the leader,
 // or, while theirs is unusable, a replica names one or another shard has found one.
-// While a shard has no known leader, its requests wait here.
+// While a shard has no known leader, its requests wait here. A client's router also
+// subscribes to the leaders that nodes push, which usually arrive before a probe is due.
 //
 // Lock order: shard.mutex, then link.mutex or Router.mutex. No callback runs
 // and no I/O happens under a lock.

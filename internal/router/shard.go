@@ -50,6 +50,9 @@ type shard struct {
 
 	// leader is nil while unknown.
 	leader *link
+	// pushedLeader has won pushedTerm, the highest that a node has pushed. standby is nil or the last choice of keepStandby.
+	pushedTerm            uint64
+	pushedLeader, standby *link
 	// relay forwards to a leader that is unreachable from here, until relayUntil.
 	relay      *link
 	relayUntil time.Duration

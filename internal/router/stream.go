@@ -68,7 +68,7 @@ func (l *link) runStream() error {
 	// No request is sent before the node has answered a ping, so a stream that
 	// is refused or never served leaves no outcome unknown. The ping's sent_at_ms
 	// lets the node measure the delay of the first requests.
-	_ = stream.SendFrame(l.appendSentAt(make([]byte, rpc.FrameHeaderSize), l.router.getNow()))
+	_ = stream.SendFrame(l.router.appendSubscription(l.appendSentAt(make([]byte, rpc.FrameHeaderSize), l.router.getNow())))
 	var answered []attempt
 	for ; ; isFirst = false {
 		batch, err := stream.Recv()
@@ -80,6 +80,7 @@ func (l *link) runStream() error {
 			return fmt.Errorf("the address leads to node %d", batch.NodeId)
 		}
 		answered = l.receiveBatch(batch, answered[:0], isFirst)
+		l.adoptPushedLeaders(batch.Leaders)
 		if isFirst {
 			connectTimer.Stop()
 			l.endFirstDial()

@@ -102,6 +102,7 @@ func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive, isReplay
 	if successor := s.guessSuccessor(); successor != nil {
 		s.adoptLeader(successor, now)
 	}
+	s.keepStandby(now)
 	s.replayCalls(now)
 	ended, resumption := s.sweepCalls(s.head, minSweptCount, now, nil)
 	if resumption != nil {

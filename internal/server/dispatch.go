@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // refusalTimeout bounds the wait for a refused client to close. A stop of the gRPC server waits for it too.
@@ -50,17 +51,30 @@ func (d protocolDispatcher) ServerHandshake(plain net.Conn) (net.Conn, credentia
 		return prefixed, info, nil
 	}
 	preamble, err := rpc.ReadPreamble(prefixed)
+	var discovery []byte
 	if err == nil {
+		discovery = d.server.encodeDiscoveryFrame(preamble)
 		err = d.server.serveFramed(secured, getAuthenticatedPrincipal(info), preamble)
 	}
 	if err != nil {
 		_ = secured.SetDeadline(time.Now().Add(refusalTimeout))
-		_, _ = secured.Write(encodeFinalFrame(err))
+		_, _ = secured.Write(append(discovery, encodeFinalFrame(err)...))
 		// Closing with unread input would reset the connection, and discard the reason.
 		_, _ = io.CopyN(io.Discard, secured, smallMessageSize)
 		_ = secured.Close()
 	}
 	return nil, nil, credentials.ErrConnDispatched
+}
+
+// encodeDiscoveryFrame returns nil, or the routing that precedes the refusal of a preamble without a cluster ID.
+func (s *Server) encodeDiscoveryFrame(preamble rpc.Preamble) []byte {
+	topology := s.config.Node.LoadTopology()
+	if preamble.ClusterID != 0 || topology == nil {
+		return nil
+	}
+	// Marshaling of this message cannot fail.
+	body, _ := (&onelogv1.ResponseBatch{NodeId: s.config.GetNodeID(), Routing: s.describeRouting(topology, 0)}).MarshalVT()
+	return rpc.SealFrame(append(make([]byte, rpc.FrameHeaderSize), body...), 0)
 }
 
 // serveFramed hands a connection of the framed protocol to one of the node's loops.

@@ -272,6 +272,7 @@ func (f *framedConnection) encodeMessage() {
 	f.unsentNodeID = 0
 	f.server.advertiseShedding(&batch, &f.queue.flows)
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
+	f.resultBytes += f.server.addRouting(&batch, f.queue)
 	size := rpc.FrameHeaderSize + batch.SizeVT()
 	frame := slices.Grow(f.frame[:0], size)[:size]
 	// Marshaling into a buffer of the right size cannot fail.

@@ -33,8 +33,9 @@ type responseQueue struct {
 	// emptied wakes a receiver that waits for capacity.
 	emptied chan struct{}
 	// isDraining asks the client, with each further message, to close its side of the stream.
-	isDraining atomic.Bool
-	flows      clientFlows
+	isDraining   atomic.Bool
+	subscription subscription
+	flows        clientFlows
 
 	mutex  sync.Mutex
 	queued queuedResponses

@@ -21,6 +21,7 @@ import (
 	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -57,6 +58,8 @@ type Config struct {
 	GetNodeID func() uint32
 	// SetProcessHeader, if set, describes the process in a response that has the addresses of topology.
 	SetProcessHeader func(ctx context.Context, topology *nodev1.Topology)
+	// Leaders, if set, is pushed to the streams that subscribe.
+	Leaders *leaders.Table
 	// Registry receives the server's metrics, and is served at /metrics.
 	Registry *prometheus.Registry
 	// MemoryBudget is that of the process. Clients get about two fifths of it.
@@ -67,8 +70,9 @@ type Config struct {
 
 // Server serves one node's data API.
 type Server struct {
-	config  Config
-	metrics metrics
+	config    Config
+	metrics   metrics
+	publisher leaderPublisher
 
 	view      atomic.Pointer[clusterView]
 	viewMutex sync.Mutex
@@ -128,6 +132,9 @@ func New(config Config) *Server {
 		connectionClosed: make(chan struct{}, 1),
 	}
 	s.group.Go(s.samplePauses)
+	if config.Leaders != nil {
+		s.group.Go(func() { s.publisher.publishLeaders(config.Leaders, s.closed) })
+	}
 	return s
 }
 

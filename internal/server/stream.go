@@ -74,6 +74,7 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 			if err == nil {
 				var requestBytes, resultBytes int64
 				batch.Responses, requestBytes, resultBytes = taken.takeMessage()
+				resultBytes += s.addRouting(batch, queue)
 				s.advertiseShedding(batch, &queue.flows)
 				err = sender.sendMessage(batch, requestBytes, resultBytes)
 				clear(batch.Responses)
@@ -137,6 +138,7 @@ func (r *streamReceiver) handleBatch(batch *onelogv1.RequestBatch, messageBytes 
 		r.connection.memory.Requests.Release(messageBytes)
 		// A ping gives the first requests a batch to be compared with.
 		r.transit.measureDelay(batch.SentAtMs, r.server.getUptime())
+		r.handleSubscription(batch)
 		r.queue.requestPong()
 	} else {
 		r.submitBatch(batch, messageBytes)

@@ -73,13 +73,8 @@ func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingReques
 	if topology == nil {
 		return nil, k.server.refuseRouting()
 	}
-	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version}
-	if in.KnownVersion == 0 || topology.Version > in.KnownVersion {
-		routing = newRouting(topology)
-	}
+	routing := k.server.describeRouting(topology, in.KnownVersion)
 	k.server.bindRouting(ctx, topology, routing)
-	routing.Tentative = !k.server.config.Node.IsReady() || k.server.getCallTime() == 0
-	routing.ClusterTimeMs = k.server.config.Node.GetClusterTime()
 	return routing, nil
 }
 

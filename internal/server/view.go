@@ -108,6 +108,17 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	return routing
 }
 
+// describeRouting answers a GetRoutingRequest.
+func (s *Server) describeRouting(topology *nodev1.Topology, knownVersion uint64) *onelogv1.Routing {
+	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version}
+	if knownVersion == 0 || topology.Version > knownVersion {
+		routing = newRouting(topology)
+	}
+	routing.Tentative = !s.config.Node.IsReady() || s.getCallTime() == 0
+	routing.ClusterTimeMs = s.config.Node.GetClusterTime()
+	return routing
+}
+
 // bindRouting keeps a client of a copy away from the original. A cluster's only node
 // names the address that the client has dialed, and others let the client check theirs.
 func (s *Server) bindRouting(ctx context.Context, topology *nodev1.Topology, routing *onelogv1.Routing) {

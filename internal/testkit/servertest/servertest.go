@@ -22,6 +22,7 @@ import (
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
@@ -93,6 +94,8 @@ type Node struct {
 	GRPC     *grpc.Server
 	Process  *simnet.Process
 	Registry *prometheus.Registry
+	// Leaders is what the node pushes. It starts empty.
+	Leaders *leaders.Table
 	// ClockError is added to the node's cluster time, and makes it not ready.
 	ClockError atomic.Int64
 	// LacksClusterTime declares the cluster time to be the node's own wall clock.
@@ -188,10 +191,10 @@ func StartClusterWithBudget(t *testing.T, memoryBudget int64) *Cluster {
 
 // StartNode starts a node's process, and kills its previous one.
 func (c *Cluster) StartNode(id uint32) {
-	n := &Node{id: id, loop: eventloop.New(), cluster: c, Registry: prometheus.NewRegistry(), Process: c.Fabric.Start(fmt.Sprintf("node%d", id))}
+	n := &Node{id: id, Leaders: leaders.NewTable(), loop: eventloop.New(), cluster: c, Registry: prometheus.NewRegistry(), Process: c.Fabric.Start(fmt.Sprintf("node%d", id))}
 	n.Server = server.New(server.Config{
 		Node: n, Dialer: rpc.Dialer{Network: n.Process, Caller: rpc.Process{ID: fmt.Sprint(id), RegisteredAddress: GetAddress(id)}},
-		Logger: slog.New(slog.DiscardHandler), Registry: n.Registry, MemoryBudget: c.memoryBudget,
+		Logger: slog.New(slog.DiscardHandler), Registry: n.Registry, MemoryBudget: c.memoryBudget, Leaders: n.Leaders,
 	})
 	n.GRPC = n.NewGRPCServer(nil)
 	httpServer := n.NewHTTPServer(http.NewServeMux(), GetAddress(id))

@@ -1698,6 +1698,10 @@ type RequestBatch struct {
 	// Optional: the sender's monotonic clock, with any origin. By how much later than
 	// the stream's fastest batch this one arrives counts against its timeouts and call ages.
 	SentAtMs uint64 `protobuf:"varint,3,opt,name=sent_at_ms,json=sentAtMs,proto3" json:"sent_at_ms,omitempty"`
+	// In a ping: asks for ResponseBatch.leaders until the stream ends. Older releases ignore it.
+	SubscribeToLeaders bool `protobuf:"varint,4,opt,name=subscribe_to_leaders,json=subscribeToLeaders,proto3" json:"subscribe_to_leaders,omitempty"`
+	// In a ping: asks for one ResponseBatch.routing. Older releases ignore it.
+	GetRouting *GetRoutingRequest `protobuf:"bytes,5,opt,name=get_routing,json=getRouting,proto3" json:"get_routing,omitempty"`
 	// The writes and reads that the sender has shed since its previous batch: see ResponseBatch.
 	ShedWriteCount uint32 `protobuf:"varint,8,opt,name=shed_write_count,json=shedWriteCount,proto3" json:"shed_write_count,omitempty"`
 	ShedReadCount  uint32 `protobuf:"varint,9,opt,name=shed_read_count,json=shedReadCount,proto3" json:"shed_read_count,omitempty"`
@@ -1756,6 +1760,20 @@ func (x *RequestBatch) GetSentAtMs() uint64 {
 	return 0
 }
 
+func (x *RequestBatch) GetSubscribeToLeaders() bool {
+	if x != nil {
+		return x.SubscribeToLeaders
+	}
+	return false
+}
+
+func (x *RequestBatch) GetGetRouting() *GetRoutingRequest {
+	if x != nil {
+		return x.GetRouting
+	}
+	return nil
+}
+
 func (x *RequestBatch) GetShedWriteCount() uint32 {
 	if x != nil {
 		return x.ShedWriteCount
@@ -1778,6 +1796,10 @@ type ResponseBatch struct {
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The Routing.Node.id of the sender, in the first batch of a stream. Older releases omit it.
 	NodeId uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Answers RequestBatch.get_routing, unless the node has joined no cluster.
+	Routing *Routing `protobuf:"bytes,4,opt,name=routing,proto3" json:"routing,omitempty"`
+	// At first the leaders of all shards that have a replica on the sender, and then at least those that have changed.
+	Leaders []*Leadership `protobuf:"bytes,5,rep,name=leaders,proto3" json:"leaders,omitempty"`
 	// The node is overloaded. For 1 s, or until its next batch, the client should refuse this share of
 	// its new writes and reads for the node, chosen at random, instead of sending them. At most 990.
 	ShedWritePermille uint32 `protobuf:"varint,8,opt,name=shed_write_permille,json=shedWritePermille,proto3" json:"shed_write_permille,omitempty"`
@@ -1837,6 +1859,20 @@ func (x *ResponseBatch) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *ResponseBatch) GetRouting() *Routing {
+	if x != nil {
+		return x.Routing
+	}
+	return nil
+}
+
+func (x *ResponseBatch) GetLeaders() []*Leadership {
+	if x != nil {
+		return x.Leaders
+	}
+	return nil
+}
+
 func (x *ResponseBatch) GetShedWritePermille() uint32 {
 	if x != nil {
 		return x.ShedWritePermille
@@ -1851,6 +1887,69 @@ func (x *ResponseBatch) GetShedReadPermille() uint32 {
 	return 0
 }
 
+// Leadership names shards in which one node has won an election. Ignore an entry
+// unless its term is higher than every one that any node has pushed for that shard.
+type Leadership struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeId   uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ShardIds []uint32               `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// terms[i] is the Raft term of shard_ids[i].
+	Terms         []uint64 `protobuf:"varint,3,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leadership) Reset() {
+	*x = Leadership{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leadership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leadership) ProtoMessage() {}
+
+func (x *Leadership) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
+func (*Leadership) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Leadership) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Leadership) GetShardIds() []uint32 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *Leadership) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type GetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1861,7 +1960,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1972,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1985,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1918,7 +2017,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2029,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2042,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2008,7 +2107,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2119,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2132,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2086,7 +2185,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2197,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2210,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2174,7 +2273,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2285,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2298,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -2291,7 +2390,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2402,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2415,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AppendRequest) GetPrefix() []byte {
@@ -2365,7 +2464,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2476,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2489,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResolveRequest) GetKey() []byte {
@@ -2418,7 +2517,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2529,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2542,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -2477,7 +2576,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2588,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2601,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2540,7 +2639,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[24]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2651,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[24]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2664,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -2655,7 +2754,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2766,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2779,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -2707,7 +2806,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2818,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2831,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -2859,20 +2958,30 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xdd\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xce\x02\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
 	"\n" +
-	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\x12(\n" +
+	"sent_at_ms\x18\x03 \x01(\x04R\bsentAtMs\x120\n" +
+	"\x14subscribe_to_leaders\x18\x04 \x01(\bR\x12subscribeToLeaders\x12=\n" +
+	"\vget_routing\x18\x05 \x01(\v2\x1c.onelog.v1.GetRoutingRequestR\n" +
+	"getRouting\x12(\n" +
 	"\x10shed_write_count\x18\b \x01(\rR\x0eshedWriteCount\x12&\n" +
-	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\"\xd5\x01\n" +
+	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\"\xb4\x02\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12.\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12,\n" +
+	"\arouting\x18\x04 \x01(\v2\x12.onelog.v1.RoutingR\arouting\x12/\n" +
+	"\aleaders\x18\x05 \x03(\v2\x15.onelog.v1.LeadershipR\aleaders\x12.\n" +
 	"\x13shed_write_permille\x18\b \x01(\rR\x11shedWritePermille\x12,\n" +
 	"\x12shed_read_permille\x18\t \x01(\rR\x10shedReadPermille\"X\n" +
+	"\n" +
+	"Leadership\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +
+	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\x12\x14\n" +
+	"\x05terms\x18\x03 \x03(\x04R\x05terms\"X\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +
@@ -3042,7 +3151,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -3065,18 +3174,19 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(*Resolution)(nil),           // 18: onelog.v1.Resolution
 	(*RequestBatch)(nil),         // 19: onelog.v1.RequestBatch
 	(*ResponseBatch)(nil),        // 20: onelog.v1.ResponseBatch
-	(*GetRequest)(nil),           // 21: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 22: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 23: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 24: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 25: onelog.v1.CompareAndSetRequest
-	(*AppendRequest)(nil),        // 26: onelog.v1.AppendRequest
-	(*ResolveRequest)(nil),       // 27: onelog.v1.ResolveRequest
-	(*TransactRequest)(nil),      // 28: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 29: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 30: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 31: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 32: onelog.v1.Routing.Shard
+	(*Leadership)(nil),           // 21: onelog.v1.Leadership
+	(*GetRequest)(nil),           // 22: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 23: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 24: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 25: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 26: onelog.v1.CompareAndSetRequest
+	(*AppendRequest)(nil),        // 27: onelog.v1.AppendRequest
+	(*ResolveRequest)(nil),       // 28: onelog.v1.ResolveRequest
+	(*TransactRequest)(nil),      // 29: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 30: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 31: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 32: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 33: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
@@ -3100,53 +3210,56 @@ var file_onelog_v1_kv_proto_depIdxs = []int32{
 	3,  // 18: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
 	14, // 19: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
 	12, // 20: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	17, // 21: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	0,  // 22: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 23: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	10, // 24: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 25: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 26: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	10, // 27: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 28: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	10, // 29: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 30: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	10, // 31: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 32: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	10, // 33: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 34: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
-	10, // 35: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 36: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	10, // 37: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 38: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	31, // 39: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	32, // 40: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	21, // 41: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	22, // 42: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	23, // 43: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	24, // 44: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	25, // 45: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	28, // 46: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	11, // 47: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	26, // 48: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
-	27, // 49: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
-	19, // 50: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	29, // 51: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	17, // 52: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	17, // 53: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	17, // 54: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	17, // 55: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	17, // 56: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	17, // 57: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	17, // 58: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	17, // 59: onelog.v1.KV.Append:output_type -> onelog.v1.Response
-	17, // 60: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
-	20, // 61: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	30, // 62: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	52, // [52:63] is the sub-list for method output_type
-	41, // [41:52] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 21: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
+	17, // 22: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	31, // 23: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
+	21, // 24: onelog.v1.ResponseBatch.leaders:type_name -> onelog.v1.Leadership
+	0,  // 25: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 26: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	10, // 27: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 28: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 29: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	10, // 30: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 31: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	10, // 32: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 33: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	10, // 34: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 35: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	10, // 36: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 37: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
+	10, // 38: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
+	6,  // 39: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	10, // 40: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	8,  // 41: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	32, // 42: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	33, // 43: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	22, // 44: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	23, // 45: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	24, // 46: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	25, // 47: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	26, // 48: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	29, // 49: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	11, // 50: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	27, // 51: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
+	28, // 52: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
+	19, // 53: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	30, // 54: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	17, // 55: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	17, // 56: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	17, // 57: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	17, // 58: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	17, // 59: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	17, // 60: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	17, // 61: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	17, // 62: onelog.v1.KV.Append:output_type -> onelog.v1.Response
+	17, // 63: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
+	20, // 64: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	31, // 65: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	55, // [55:66] is the sub-list for method output_type
+	44, // [44:55] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -3155,8 +3268,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[18].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[19].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[19].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[20].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -3166,7 +3279,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

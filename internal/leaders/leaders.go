@@ -1,0 +1,53 @@
+// Package leaders passes the leaders that a node's replicas know to its API server.
+package leaders
+
+import (
+	"maps"
+	"sync"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
+)
+
+// Leader is the node that has won a term of a shard.
+type Leader struct {
+	NodeID uint32
+	Term   uint64
+}
+
+// Table holds the latest leader of each shard that has a replica on this node. It is safe for concurrent use.
+type Table struct {
+	changed chan struct{}
+	mutex   sync.Mutex
+	leaders map[uint32]Leader
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	return &Table{changed: make(chan struct{}, 1), leaders: map[uint32]Leader{}}
+}
+
+// SetLeader replaces the leader of shardID.
+func (t *Table) SetLeader(shardID uint32, leader Leader) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.leaders[shardID] = leader
+	wakeup.Signal(t.changed)
+}
+
+// DeleteShard follows the end of the node's replica of shardID.
+func (t *Table) DeleteShard(shardID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.leaders, shardID)
+	wakeup.Signal(t.changed)
+}
+
+// GetChangeSignal returns the channel that wakes the table's only reader after a change.
+func (t *Table) GetChangeSignal() <-chan struct{} { return t.changed }
+
+// CopyLeaders returns the leaders by shard ID.
+func (t *Table) CopyLeaders() map[uint32]Leader {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.leaders)
+}
