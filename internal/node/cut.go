@@ -41,8 +41,8 @@ func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) e
 	if err != nil {
 		return err
 	}
-	if request.ClusterId != s.identity.ClusterId {
-		return fmt.Errorf("%w: cluster ID %016x, expected %016x", consensus.ErrRefused, request.ClusterId, s.identity.ClusterId)
+	if err := s.checkClusterID(request.ClusterId); err != nil {
+		return err
 	}
 	var shards []*heldShard
 	for _, shardID := range slices.Compact(slices.Sorted(slices.Values(request.ShardIds))) {

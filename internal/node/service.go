@@ -73,6 +73,13 @@ func runOnStore[T any](ctx context.Context, n *Node, job func(context.Context, c
 	}
 }
 
+func (s *store) checkClusterID(clusterID uint64) error {
+	if clusterID != s.identity.ClusterId {
+		return fmt.Errorf("%w: cluster ID %016x, expected %016x", consensus.ErrRefused, clusterID, s.identity.ClusterId)
+	}
+	return nil
+}
+
 func (s *store) checkShard(shard uint32) error {
 	if shard > s.shardCount {
 		return fmt.Errorf("%w: shard %d does not exist, the highest is %d", consensus.ErrRefused, shard, s.shardCount)
@@ -134,8 +141,8 @@ func (v *service) TransferLeadership(ctx context.Context, request *nodev1.Transf
 
 func (v *service) EraseReplica(ctx context.Context, request *nodev1.EraseReplicaRequest) (*nodev1.Empty, error) {
 	return runOnStore(ctx, v.node, func(_ context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
-		if request.ClusterId != s.identity.ClusterId {
-			return nil, fmt.Errorf("%w: cluster ID %016x, expected %016x", consensus.ErrRefused, request.ClusterId, s.identity.ClusterId)
+		if err := s.checkClusterID(request.ClusterId); err != nil {
+			return nil, err
 		}
 		if err := s.checkShard(request.ShardId); err != nil {
 			return nil, err

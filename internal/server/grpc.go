@@ -172,7 +172,8 @@ func (s *Server) runPrivileged(ctx context.Context, method string, handle func()
 	if err == nil {
 		in, err = handle()
 	}
-	if isRoutineCall(principal, method) {
+	isRepeat := c.recordLogCall(method)
+	if isRoutineCall(principal, method) || isRepeat {
 		return err
 	}
 	parameters := ""
@@ -182,6 +183,17 @@ func (s *Server) runPrivileged(ctx context.Context, method string, handle func()
 	remote, _ := peer.FromContext(ctx)
 	s.logAction(principal, remote.Addr.String(), method, status.Code(err).String(), slog.String("parameters", parameters))
 	return err
+}
+
+// recordLogCall reports whether the connection has made a call before that a backup makes several times a second.
+func (c *connection) recordLogCall(method string) (isRepeat bool) {
+	switch method {
+	case nodev1.Node_ReadLogTail_FullMethodName:
+		return c.hasReadLog.Swap(true)
+	case nodev1.Backup_RetainLog_FullMethodName:
+		return c.hasRetainedLog.Swap(true)
+	}
+	return false
 }
 
 // isRoutineCall reports whether a call is a query, or one node directing another.

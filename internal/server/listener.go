@@ -33,6 +33,8 @@ type connection struct {
 	// isFromNode is set for a stream of forwarded requests, or of calls, whose class is not request.ClassClient.
 	isFromNode bool
 	class      request.Class
+	// hasReadLog and hasRetainedLog are set after the first ReadLogTail and the first RetainLog.
+	hasReadLog, hasRetainedLog atomic.Bool
 }
 
 type clientSocket struct {
