@@ -12,6 +12,16 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/engine", "TestFlush_OfTombstonesQueuesNoTableForStatistics"}},
 	},
 	{
+		name:         "loaded_tables_lack_statistics",
+		replacements: []replacement{{"internal/storage/engine/engine.go", "markLoadedTableStats(e.db)", ""}},
+		tests:        []testName{{"internal/storage/engine", "TestStats_AreCacheableForEveryTable"}},
+	},
+	{
+		name:         "replaced_table_counts_as_damaged",
+		replacements: []replacement{{"internal/storage/engine/verify.go", "else if liveNames[name] {", "else if true {"}},
+		tests:        []testName{{"internal/storage/engine", "TestVerifyTables_SkipsReplacedTables"}},
+	},
+	{
 		name:         "read_error_fails_the_next_request",
 		replacements: []replacement{{"internal/node/reader.go", "if items[index].err != nil {", "if items[index].err != nil {\nitems[len(items)-1].err = items[index].err\nitems = items[:len(items)-1]"}},
 		tests:        []testName{{"internal/testkit/sim", "TestReadError_BelongsOnlyToItsOwnRequest"}},

@@ -9,7 +9,7 @@ func init() {
 		},
 		{
 			name:         "replicas_removed_without_reading_tables",
-			replacements: []replacement{{"internal/storage/engine/verify.go", "; !isLive {", "; isLive {"}},
+			replacements: []replacement{{"internal/storage/engine/verify.go", "else if liveNames[name] {", "else if false {"}},
 			tests:        []testName{nameSimulationTest("TestSetReplicaCount_FindsDamageThatOnlyARestartReads/table")},
 		},
 		{

@@ -119,6 +119,7 @@ func Open(options Options) (*Engine, error) {
 			options.OnFailure(err)
 		}
 	})
+	markLoadedTableStats(e.db)
 	e.refreshStats()
 	e.refreshDamage()
 	e.calls.Go(e.runMaintenance)

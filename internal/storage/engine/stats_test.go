@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"reflect"
 	"testing"
 	"testing/synctest"
 
@@ -36,5 +37,37 @@ func TestFlush_OfTombstonesQueuesNoTableForStatistics(t *testing.T) {
 			require.Zero(t, engine.db.Metrics().Table.PendingStatsCollectionCount, "round %d", round)
 		}
 		require.Positive(t, engine.GetStats().CompactionBytes)
+	})
+}
+
+// countUncacheableTables returns the number of live tables that each call of Pebble's Metrics visits again.
+func countUncacheableTables(engine *Engine) (count int) {
+	for _, level := range getField(reflect.ValueOf(engine.db), "readState", "val", "current", "Levels").Seq2() {
+		for table := range level.Addr().MethodByName("All").Call(nil)[0].Seq() {
+			if !table.Interface().(interface{ StatsValid() bool }).StatsValid() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestStats_AreCacheableForEveryTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := simdisk.New(1)
+		engine, _ := openTestEngine(t, device)
+		model := shardModel{}.applyRecords(makeRecords(testSpans[0], 0, 500, 0), 0)
+		require.NoError(t, installModel(engine, testSpans[0], model))
+		require.NoError(t, engine.Close())
+		engine, _ = openTestEngine(t, device)
+		defer engine.Close()
+		synctest.Wait()
+		require.Greater(t, engine.GetStats().TableCount, uint64(10))
+		require.Zero(t, countUncacheableTables(engine), "after Open")
+
+		tombstones := map[string]string{string(makeKey(testSpans[0], 7)): ""}
+		require.NoError(t, flushRecords(engine, testSpans[0], tombstones, model.applyRecords(tombstones, 1)))
+		synctest.Wait()
+		require.Zero(t, countUncacheableTables(engine), "after a flush of tombstones")
 	})
 }

@@ -7,17 +7,52 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// dropPendingTableStats empties the queue of Pebble's statistics collector. With DisableTableStats nothing else does,
-// but Pebble v2.1.7 still adds each table with many tombstones, and each divided one, and so keeps its metadata for ever.
-// The queue is private. TestFlush_OfTombstonesQueuesNoTableForStatistics verifies the names.
-func dropPendingTableStats(db *pebble.DB) {
-	guarded := reflect.ValueOf(db).Elem().FieldByName("mu")
-	mutex := exposeField(guarded.FieldByName("Mutex")).Addr().Interface().(*sync.Mutex)
+// Pebble v2.1.7 caches a sum over a subtree of tables only if all of them have valid statistics. With DisableTableStats
+// none of the tables of an earlier process has them, nor one with many tombstones, nor a divided one. Each call of Metrics
+// and each choice of a compaction would then visit all those tables, under the mutex that ingestions need.
+// The functions below mark their statistics as valid. The values stay 0, which Pebble also assumes for invalid ones.
+//
+// The fields are private. The tests in stats_test.go verify their names.
+
+// markLoadedTableStats follows pebble.Open.
+func markLoadedTableStats(db *pebble.DB) {
+	mutex := getPebbleMutex(db)
 	mutex.Lock()
 	defer mutex.Unlock()
-	exposeField(guarded.FieldByName("tableStats").FieldByName("pending")).SetZero()
+	version := getField(reflect.ValueOf(db), "readState", "val", "current")
+	for _, level := range getField(version, "Levels").Seq2() {
+		for table := range level.Addr().MethodByName("All").Call(nil)[0].Seq() {
+			markTableStats(table)
+		}
+	}
 }
 
-func exposeField(field reflect.Value) reflect.Value {
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+// dropPendingTableStats also empties the queue of Pebble's statistics collector. With DisableTableStats nothing
+// else does, but Pebble still adds each new table without statistics, and so would keep its metadata for ever.
+func dropPendingTableStats(db *pebble.DB) {
+	mutex := getPebbleMutex(db)
+	mutex.Lock()
+	defer mutex.Unlock()
+	pending := getField(reflect.ValueOf(db), "mu", "tableStats", "pending")
+	for _, entry := range pending.Seq2() {
+		markTableStats(getField(entry, "Meta"))
+	}
+	pending.SetZero()
+}
+
+func markTableStats(table reflect.Value) {
+	table.Interface().(interface{ StatsMarkValid() }).StatsMarkValid()
+}
+
+func getPebbleMutex(db *pebble.DB) *sync.Mutex {
+	return getField(reflect.ValueOf(db), "mu", "Mutex").Addr().Interface().(*sync.Mutex)
+}
+
+// getField follows the field names through structs and pointers, and returns a writable value even for a private field.
+func getField(value reflect.Value, names ...string) reflect.Value {
+	for _, name := range names {
+		field := reflect.Indirect(value).FieldByName(name)
+		value = reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+	}
+	return value
 }

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -39,40 +41,59 @@ func (e *Engine) isSharedTable(table pebble.SSTableInfo) bool {
 	return owner == nil || table.Largest.IsUpperBoundFor(bytes.Compare, owner.span.End)
 }
 
+// verifyTables skips the tables that have been replaced since they were listed. It pins none, so the file of such a table
+// may be deleted or overwritten during its read. An obsolete file never becomes live again, so an error counts only if
+// the table is live afterwards. A listing visits the tables of all shards, and therefore follows only an error.
 func (e *Engine) verifyTables(tables []pebble.SSTableInfo, limitRate func(size int) error) error {
-	for _, table := range tables {
-		if err := limitRate(int(table.Size)); err != nil {
+	for len(tables) > 0 {
+		table, name := tables[0], getFileName(tables[0])
+		tables = tables[1:]
+		if err := cmp.Or(limitRate(int(table.Size)), context.Cause(e.ctx)); err != nil {
 			return err
 		}
-		if err := e.verifyLiveTable(table); err != nil {
-			return fmt.Errorf("verify table %s: %w", getFileName(table), err)
+		owner := e.findShard(table.Smallest.UserKey)
+		if owner == nil {
+			continue
 		}
+		_, readErr := e.verifyTable(name)
+		if readErr == nil {
+			continue
+		}
+		liveNames, err := e.listLiveFiles()
+		if err != nil {
+			return err
+		} else if liveNames[name] {
+			return fmt.Errorf("verify table %s: %w", name, e.recordVerificationError(owner, table, readErr))
+		}
+		tables = slices.DeleteFunc(tables, func(table pebble.SSTableInfo) bool { return !liveNames[getFileName(table)] })
 	}
 	return nil
 }
 
-// verifyLiveTable skips a table that has been replaced since it was listed.
-func (e *Engine) verifyLiveTable(table pebble.SSTableInfo) error {
-	owner := e.findShard(table.Smallest.UserKey)
-	if owner == nil {
-		return nil
+// listLiveFiles returns the set of the file names of all live tables.
+func (e *Engine) listLiveFiles() (map[string]bool, error) {
+	if err := e.beginCall(); err != nil {
+		return nil, err
 	}
-	// The view keeps the file of a live table from being deleted or reused.
-	view, err := e.NewView(owner.span.Start, owner.span.End)
-	if err != nil {
-		return err
+	defer e.calls.Done()
+	levels, err := e.db.SSTables()
+	names := map[string]bool{}
+	for _, tables := range levels {
+		for _, table := range tables {
+			names[getFileName(table)] = true
+		}
 	}
-	defer view.Close()
-	name := getFileName(table)
-	if _, isLive := e.findLiveTable(name, owner.span); !isLive {
-		return nil
-	}
-	if _, err = e.verifyTable(name); !isTableDamage(err) {
+	return names, err
+}
+
+// recordVerificationError classifies the error of a live table.
+func (e *Engine) recordVerificationError(owner *shard, table pebble.SSTableInfo, err error) error {
+	if !isTableDamage(err) {
 		e.recordFailedRead(err)
 		return err
 	} else if e.isSharedTable(table) {
 		return fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
 	}
-	e.addDamagedTable(owner, name, err)
+	e.addDamagedTable(owner, getFileName(table), err)
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
