@@ -6,7 +6,7 @@ import (
 	"github.com/dorellpay/onelog/internal/network"
 )
 
-// minOpenFileLimit gives the tables the 64 descriptors that Pebble takes at least.
+// minOpenFileLimit leaves 32 descriptors for the log, the files that are being written and the outgoing connections.
 const minOpenFileLimit = 256
 
 // divideDescriptors gives half of OpenFileLimit to clients, a quarter to tables

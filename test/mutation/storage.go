@@ -22,6 +22,11 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/engine", "TestVerifyTables_SkipsReplacedTables"}},
 	},
 	{
+		name:         "table_reads_exceed_their_descriptors",
+		replacements: []replacement{{"internal/storage/engine/engine.go", "newDescriptorCache(options.MaxOpenTableCount)", "newDescriptorCache(maxOpenTableCount)"}},
+		tests:        []testName{{"internal/storage/engine", "TestReads_StayWithinMaxOpenTableCount"}},
+	},
+	{
 		name:         "read_error_fails_the_next_request",
 		replacements: []replacement{{"internal/node/reader.go", "if items[index].err != nil {", "if items[index].err != nil {\nitems[len(items)-1].err = items[index].err\nitems = items[:len(items)-1]"}},
 		tests:        []testName{{"internal/testkit/sim", "TestReadError_BelongsOnlyToItsOwnRequest"}},

@@ -42,7 +42,7 @@ type Options struct {
 	Spans []keyspace.Span
 	// CacheSize bounds the block cache and the key filters together.
 	CacheSize int64
-	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
+	// MaxOpenTableCount, unless 0, lowers the number of descriptors for the reads of lookups, views and compactions.
 	MaxOpenTableCount int
 	// MemtableBudget is the node's total memtable size. The levels are sized by
 	// it, up to maxFlushRoundSize.
@@ -133,6 +133,7 @@ func Open(options Options) (*Engine, error) {
 func newEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
+	options.MaxOpenTableCount = min(cmp.Or(options.MaxOpenTableCount, maxOpenTableCount), maxOpenTableCount)
 	options.MemtableBudget = min(cmp.Or(options.MemtableBudget, maxFlushRoundSize), maxFlushRoundSize)
 	e := &Engine{
 		options:        options,
@@ -156,6 +157,7 @@ func newEngine(options Options) *Engine {
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance}
+	e.fs.descriptors = newDescriptorCache(options.MaxOpenTableCount)
 	e.fs.pool.inodes = map[string]*tableInode{}
 	e.pebbleOptions = e.makePebbleOptions()
 	return e

@@ -38,6 +38,7 @@ type guardedFS struct {
 	// pauseCompaction follows each piece of a compaction's output.
 	pauseCompaction func(startTime time.Time)
 	pool            filePool
+	descriptors     *descriptorCache
 }
 
 func (fs *guardedFS) startRuntime(onFailure func(error)) { fs.onFailure.Store(&onFailure) }
@@ -129,11 +130,16 @@ func (fs *guardedFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.Open(name, options...)
-	if err != nil {
-		return file, fs.checkOpenError(err)
-	} else if !isTable(name) {
+	if !isTable(name) {
+		file, err := fs.FS.Open(name, options...)
+		if err != nil {
+			return nil, fs.checkOpenError(err)
+		}
 		return &metadataFile{File: file, fs: fs}, nil
+	}
+	file, err := fs.descriptors.openFile(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	if err != nil {
+		return nil, fs.checkOpenError(err)
 	}
 	return &openedTable{File: checkedFile{file}, fs: fs, path: name, inode: fs.pool.openTable(name)}, nil
 }

@@ -26,7 +26,10 @@ type poolFixture struct {
 func newPoolFixture(t *testing.T, device *simdisk.Disk) poolFixture {
 	base := device.Mount()
 	require.NoError(t, disk.MakeDirectory(base, testDirectory))
-	return poolFixture{t, &guardedFS{FS: base, ctx: context.Background(), pool: filePool{inodes: map[string]*tableInode{}, sizeLimit: maxPoolSize}}}
+	return poolFixture{t, &guardedFS{
+		FS: base, ctx: context.Background(), descriptors: newDescriptorCache(maxOpenTableCount),
+		pool: filePool{inodes: map[string]*tableInode{}, sizeLimit: maxPoolSize},
+	}}
 }
 
 func getTablePath(number int) string { return fmt.Sprintf("%s/%d.sst", testDirectory, number) }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -79,7 +78,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		Merger:       &pebble.Merger{Name: pebble.DefaultMerger.Name, Merge: e.newRecordMerger},
 		CacheSize:    e.options.CacheSize - e.options.CacheSize/filterCacheDivisor,
 		MemTableSize: 64 << 10,
-		MaxOpenFiles: min(cmp.Or(e.options.MaxOpenTableCount, maxOpenTableCount), maxOpenTableCount),
+		MaxOpenFiles: e.options.MaxOpenTableCount,
 		// tableFile starts the writeback.
 		BytesPerSync:        math.MaxInt,
 		MaxManifestFileSize: 1 << 20,
