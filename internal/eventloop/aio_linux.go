@@ -43,8 +43,11 @@ type fileWriter struct {
 	done func(error)
 }
 
-func (w *fileWriter) open() {
-	_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0)
+func (w *fileWriter) open() error {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {
+		return os.NewSyscallError("io_setup", errno)
+	}
+	return nil
 }
 
 // CanWrite reports whether StartWrite is available now.

@@ -124,6 +124,10 @@ func (l *Loop) newDriver(s *Socket, connection net.Conn) (driver, error) {
 		if err != nil {
 			return nil, err
 		}
+		err = p.writer.open()
+		if err != nil && l.OnWriteRefusal != nil {
+			l.OnWriteRefusal(err)
+		}
 		l.poller.Store(p)
 	}
 	d := &pollDriver{socket: s, poller: l.poller.Load(), connection: connection}

@@ -33,6 +33,10 @@ const (
 
 // Loop is a set of sockets. One goroutine calls Poll and Close, and runs all handlers.
 type Loop struct {
+	// OnWriteRefusal, unless nil, gets the error with which the system refuses asynchronous
+	// file writes, at most once. It is set before the first socket, and must not call the loop.
+	OnWriteRefusal func(error)
+
 	// poller is nil until a socket needs it.
 	poller    atomic.Pointer[poller]
 	waitState atomic.Int32

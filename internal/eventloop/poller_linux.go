@@ -45,7 +45,6 @@ func newPoller() (p *poller, err error) {
 		p.close()
 		return nil, fmt.Errorf("create eventfd: %w", err)
 	}
-	p.writer.open()
 	return p, nil
 }
 

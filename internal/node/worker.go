@@ -129,6 +129,9 @@ func newWorker(s *store, index int) *worker {
 		shards: make([]*hostedReplica, s.shardCount+1), tombstones: map[uint32]uint64{}, stopped: make(chan struct{}),
 		unloaded: map[uint32]*repair.UnloadedReplica{},
 	}
+	w.loop.OnWriteRefusal = func(err error) {
+		s.logger.Warn("Linux AIO is unavailable, so log writes take longer; allow io_setup, or raise fs.aio-max-nr", "worker", index, "error", err)
+	}
 	w.health.Loop, w.health.Post = w.loop, w.post
 	w.flusher.initialize(s.config)
 	w.streams = consensus.NewStreamSet(w)

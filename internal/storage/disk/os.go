@@ -40,6 +40,9 @@ func openDirectFile(path, name string) (DirectFile, error) {
 	for flag := directFlag; ; {
 		fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC|flag, 0)
 		switch {
+		case err == nil && flag != 0 && getDirectAlignment(fd) > BlockSize:
+			// The device's sectors are larger than a block, so it would refuse the writes.
+			_, flag = syscall.Close(fd), 0
 		case err == nil:
 			return osDirectFile{os.NewFile(uintptr(fd), name), flag == 0}, nil
 		case errors.Is(err, syscall.EINVAL) && flag != 0:

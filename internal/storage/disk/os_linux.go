@@ -22,6 +22,23 @@ func setDirectFlag(descriptor uintptr, isDirect bool) error {
 	return err
 }
 
+// getDirectAlignment returns the alignment that O_DIRECT needs on a file, an upper bound of it, or 0 if it is unknown.
+func getDirectAlignment(fd int) int {
+	var status unix.Statx_t
+	if unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) != nil {
+		return 0
+	}
+	return computeDirectAlignment(&status, os.Getpagesize())
+}
+
+func computeDirectAlignment(status *unix.Statx_t, pageSize int) int {
+	if status.Mask&unix.STATX_DIOALIGN != 0 {
+		return int(max(status.Dio_offset_align, status.Dio_mem_align))
+	}
+	// Linux reports the alignment from 6.1 on. Before that, a sector is at most a page, and at most a block of the file system.
+	return min(int(status.Blksize), pageSize)
+}
+
 func (f osDirectFile) SyncData() error {
 	if err := syscall.Fdatasync(int(f.Fd())); err != nil {
 		return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}

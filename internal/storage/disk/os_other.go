@@ -9,4 +9,6 @@ const directFlag = 0
 
 func setDirectFlag(uintptr, bool) error { return errors.ErrUnsupported }
 
+func getDirectAlignment(int) int { return 0 }
+
 func (f osDirectFile) SyncData() error { return f.Sync() }
