@@ -21,11 +21,6 @@ func SupportsCuts(topology *nodev1.Topology) bool {
 	return format.GetVersion(topology) >= cutFormatVersion
 }
 
-// GetBackupService returns a client of the Backup service at address.
-func (c *Connections) GetBackupService(address string) nodev1.BackupClient {
-	return nodev1.NewBackupClient(addressConnection{c, address})
-}
-
 // Cut is a state that all data shards had together. shard.Cut has the protocol and its invariants.
 type Cut struct {
 	// Positions is indexed by shard ID. It has nil for the metadata group.

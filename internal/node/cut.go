@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,6 +27,19 @@ type heldShard struct {
 type stepResult struct {
 	position *nodev1.CutPosition
 	err      error
+}
+
+func (v *service) RetainLog(ctx context.Context, request *nodev1.RetainLogRequest) (*nodev1.Empty, error) {
+	return runOnStore(ctx, v.node, func(_ context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		err := s.checkClusterID(request.ClusterId)
+		for shard := range request.Indexes {
+			err = cmp.Or(err, s.checkShard(shard))
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &nodev1.Empty{}, s.log.SetReaderIndexes(request.ReaderId, request.Indexes)
+	})
 }
 
 func (v *service) TakeCut(stream nodev1.Node_TakeCutServer) error {

@@ -190,7 +190,7 @@ func (c *connection) recordLogCall(method string) (isRepeat bool) {
 	switch method {
 	case nodev1.Node_ReadLogTail_FullMethodName:
 		return c.hasReadLog.Swap(true)
-	case nodev1.Backup_RetainLog_FullMethodName:
+	case nodev1.Node_RetainLog_FullMethodName:
 		return c.hasRetainedLog.Swap(true)
 	}
 	return false

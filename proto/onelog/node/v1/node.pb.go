@@ -3191,6 +3191,68 @@ func (x *ShardRequest) GetCondition() *RecoveryCondition {
 	return nil
 }
 
+type RetainLogRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The request replaces the earlier one of this reader.
+	ReaderId uint64 `protobuf:"fixed64,2,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// By shard ID, the last entry that the reader does not need. It needs no entry of the other shards.
+	Indexes       map[uint32]uint64 `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainLogRequest) Reset() {
+	*x = RetainLogRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainLogRequest) ProtoMessage() {}
+
+func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainLogRequest.ProtoReflect.Descriptor instead.
+func (*RetainLogRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RetainLogRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *RetainLogRequest) GetReaderId() uint64 {
+	if x != nil {
+		return x.ReaderId
+	}
+	return 0
+}
+
+func (x *RetainLogRequest) GetIndexes() map[uint32]uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 type CutRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -3203,7 +3265,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3277,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3290,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CutRequest) GetClusterId() uint64 {
@@ -3263,7 +3325,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3337,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3350,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CutResponse) GetPositions() []*CutPosition {
@@ -3318,7 +3380,7 @@ type CutPosition struct {
 
 func (x *CutPosition) Reset() {
 	*x = CutPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3392,7 @@ func (x *CutPosition) String() string {
 func (*CutPosition) ProtoMessage() {}
 
 func (x *CutPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3405,7 @@ func (x *CutPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
 func (*CutPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CutPosition) GetShardId() uint32 {
@@ -3394,7 +3456,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3468,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3481,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -3488,7 +3550,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3562,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3575,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3537,7 +3599,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3611,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3624,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3615,7 +3677,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3689,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3702,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -3681,7 +3743,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3755,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3768,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -3757,7 +3819,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3831,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3844,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3822,7 +3884,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3896,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3909,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3897,7 +3959,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3971,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3984,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -3957,7 +4019,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4031,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4044,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4020,7 +4082,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4094,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4107,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4082,7 +4144,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4156,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4169,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -4454,7 +4516,15 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
 	"\tcondition\x18\n" +
-	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"p\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xd3\x01\n" +
+	"\x10RetainLogRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
+	"\treader_id\x18\x02 \x01(\x06R\breaderId\x12G\n" +
+	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x1a:\n" +
+	"\fIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"p\n" +
 	"\n" +
 	"CutRequest\x12\x1d\n" +
 	"\n" +
@@ -4533,7 +4603,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xb0\f\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf6\f\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -4551,7 +4621,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
 	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12L\n" +
 	"\x0eReadRepairPage\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.RepairPage\x12K\n" +
-	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12J\n" +
+	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12D\n" +
+	"\tRetainLog\x12 .onelog.node.v1.RetainLogRequest\x1a\x15.onelog.node.v1.Empty\x12J\n" +
 	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12F\n" +
 	"\aTakeCut\x12\x1a.onelog.node.v1.CutRequest\x1a\x1b.onelog.node.v1.CutResponse(\x010\x01\x12G\n" +
 	"\rStartChecksum\x12\x1c.onelog.node.v1.ShardRequest\x1a\x18.onelog.node.v1.Checksum\x12K\n" +
@@ -4571,7 +4642,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4612,29 +4683,31 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*ReplicaPosition)(nil),             // 36: onelog.node.v1.ReplicaPosition
 	(*SetRecoveryTopologyRequest)(nil),  // 37: onelog.node.v1.SetRecoveryTopologyRequest
 	(*ShardRequest)(nil),                // 38: onelog.node.v1.ShardRequest
-	(*CutRequest)(nil),                  // 39: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 40: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 41: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 42: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 43: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 44: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 45: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 46: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 47: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 48: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 49: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 50: onelog.node.v1.Checksum
-	nil,                                 // 51: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 52: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 53: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	(*RepairPage_Entry)(nil),            // 54: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 55: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 56: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 57: onelog.node.v1.Decision
+	(*RetainLogRequest)(nil),            // 39: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 40: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 41: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 42: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 43: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 44: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 45: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 46: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 47: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 48: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 49: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 50: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 51: onelog.node.v1.Checksum
+	nil,                                 // 52: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 53: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 54: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 55: onelog.node.v1.RetainLogRequest.IndexesEntry
+	(*RepairPage_Entry)(nil),            // 56: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 57: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 58: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 59: onelog.node.v1.Decision
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	51, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	52, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	5,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
@@ -4652,80 +4725,83 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	21, // 16: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
 	19, // 17: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
 	20, // 18: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	56, // 19: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	57, // 20: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	58, // 19: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	59, // 20: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
 	12, // 21: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
 	1,  // 22: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	4,  // 23: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	25, // 24: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	52, // 25: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	53, // 25: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	27, // 26: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	6,  // 27: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
 	8,  // 28: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 29: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	12, // 30: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	53, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	54, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
 	35, // 32: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	8,  // 33: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
 	35, // 34: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	41, // 35: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	11, // 36: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	35, // 37: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	45, // 38: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	18, // 39: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	54, // 40: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	55, // 41: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	42, // 42: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	18, // 43: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 44: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	36, // 45: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	24, // 46: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	28, // 47: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	28, // 48: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 49: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 50: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	29, // 51: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	30, // 52: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	31, // 53: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	32, // 54: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	33, // 55: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	34, // 56: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	37, // 57: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	48, // 58: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	44, // 59: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	44, // 60: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	44, // 61: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	38, // 62: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	39, // 63: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	38, // 64: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	49, // 65: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 66: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	26, // 67: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 68: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 69: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 70: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 71: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	12, // 72: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 73: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 74: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 75: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 77: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	43, // 79: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	48, // 80: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	46, // 81: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	47, // 82: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	48, // 83: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	40, // 84: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	50, // 85: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	50, // 86: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 87: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	67, // [67:88] is the sub-list for method output_type
-	46, // [46:67] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	55, // 35: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	42, // 36: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	11, // 37: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	35, // 38: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	46, // 39: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	18, // 40: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	56, // 41: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	57, // 42: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	43, // 43: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	18, // 44: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 45: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	36, // 46: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	24, // 47: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	28, // 48: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	28, // 49: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 50: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 51: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	29, // 52: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	30, // 53: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	31, // 54: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	32, // 55: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	33, // 56: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	34, // 57: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	37, // 58: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	49, // 59: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	45, // 60: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	45, // 61: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	45, // 62: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	39, // 63: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	38, // 64: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	40, // 65: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	38, // 66: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	50, // 67: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 68: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	26, // 69: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 70: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 71: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 72: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 73: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	12, // 74: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 75: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 76: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 77: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 78: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 79: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 80: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	44, // 81: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	49, // 82: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	47, // 83: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	48, // 84: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	3,  // 85: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	49, // 86: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	41, // 87: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	51, // 88: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	51, // 89: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 90: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	69, // [69:91] is the sub-list for method output_type
+	47, // [47:69] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4740,7 +4816,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	Node_ReadReplica_FullMethodName         = "/onelog.node.v1.Node/ReadReplica"
 	Node_ReadRepairPage_FullMethodName      = "/onelog.node.v1.Node/ReadRepairPage"
 	Node_ReadLogTail_FullMethodName         = "/onelog.node.v1.Node/ReadLogTail"
+	Node_RetainLog_FullMethodName           = "/onelog.node.v1.Node/RetainLog"
 	Node_ReadShard_FullMethodName           = "/onelog.node.v1.Node/ReadShard"
 	Node_TakeCut_FullMethodName             = "/onelog.node.v1.Node/TakeCut"
 	Node_StartChecksum_FullMethodName       = "/onelog.node.v1.Node/StartChecksum"
@@ -86,6 +87,8 @@ type NodeClient interface {
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
 	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
+	// RetainLog makes the node keep the entries that a reader lacks, within the retention budget, for five minutes.
+	RetainLog(ctx context.Context, in *RetainLogRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
 	// TakeCut runs the two steps of a cut on the shards that the node leads: see shard.Cut. The first request names
@@ -290,6 +293,16 @@ func (c *nodeClient) ReadLogTail(ctx context.Context, in *ReplicaRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadLogTailClient = grpc.ServerStreamingClient[EntryBatch]
 
+func (c *nodeClient) RetainLog(ctx context.Context, in *RetainLogRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Node_RetainLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeClient) ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Node_ServiceDesc.Streams[3], Node_ReadShard_FullMethodName, cOpts...)
@@ -396,6 +409,8 @@ type NodeServer interface {
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
 	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error
+	// RetainLog makes the node keep the entries that a reader lacks, within the retention budget, for five minutes.
+	RetainLog(context.Context, *RetainLogRequest) (*Empty, error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
 	// TakeCut runs the two steps of a cut on the shards that the node leads: see shard.Cut. The first request names
@@ -466,6 +481,9 @@ func (UnimplementedNodeServer) ReadRepairPage(context.Context, *ReplicaRequest) 
 }
 func (UnimplementedNodeServer) ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error {
 	return status.Error(codes.Unimplemented, "method ReadLogTail not implemented")
+}
+func (UnimplementedNodeServer) RetainLog(context.Context, *RetainLogRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetainLog not implemented")
 }
 func (UnimplementedNodeServer) ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadShard not implemented")
@@ -766,6 +784,24 @@ func _Node_ReadLogTail_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadLogTailServer = grpc.ServerStreamingServer[EntryBatch]
 
+func _Node_RetainLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetainLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).RetainLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_RetainLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).RetainLog(ctx, req.(*RetainLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_ReadShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ShardRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -896,6 +932,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadRepairPage",
 			Handler:    _Node_ReadRepairPage_Handler,
+		},
+		{
+			MethodName: "RetainLog",
+			Handler:    _Node_RetainLog_Handler,
 		},
 		{
 			MethodName: "StartChecksum",
