@@ -39,9 +39,9 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 		return nil, err
 	}
 	options.Cluster.ShardCount, options.Cluster.MinFormatVersion = len(manifest.Shards), manifest.GetFormatVersion()
-	options.Cluster.SourceClusterID = manifest.ClusterID
 	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, manifest.ReplicaCount)
-	topology, err := cluster.CreateEmpty(ctx, options.Cluster, &nodev1.Restore{ManifestDigest: digest, VersionGap: manifest.computeVersionGap()})
+	restore := &nodev1.Restore{ManifestDigest: digest, VersionGap: manifest.computeVersionGap(), SourceClusterId: manifest.ClusterID}
+	topology, err := cluster.CreateEmpty(ctx, options.Cluster, restore)
 	if err != nil {
 		return nil, err
 	}

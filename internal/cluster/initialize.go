@@ -41,9 +41,7 @@ type InitOptions struct {
 	RandomPlacement bool
 	// MinFormatVersion refuses nodes whose release does not support it.
 	MinFormatVersion uint32
-	// SourceClusterID is the cluster of a restored backup, which the nodes may name in their cluster-id.
-	SourceClusterID uint64
-	Dial            DialFunc
+	Dial             DialFunc
 }
 
 func (o InitOptions) getPlacementOptions() placement.Options {
@@ -172,7 +170,7 @@ func createTopology(statuses []*nodev1.NodeStatus, options InitOptions, restore 
 		topology.Version, topology.Restore = restoreVersion, restore
 	}
 	for index, nodeStatus := range statuses {
-		if configuredID := nodeStatus.ConfiguredClusterId; configuredID != 0 && configuredID != options.SourceClusterID {
+		if configuredID := nodeStatus.ConfiguredClusterId; configuredID != 0 && configuredID != restore.GetSourceClusterId() {
 			return nil, fmt.Errorf("the node at %s has cluster-id %d, but a new cluster gets a new ID; start the node without cluster-id or ONELOG_CLUSTER_ID",
 				nodeStatus.Node.ClientAddress, configuredID)
 		}

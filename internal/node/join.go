@@ -56,10 +56,18 @@ func (n *Node) getAdoptionToken() *nodev1.AdoptionToken {
 	return &nodev1.AdoptionToken{ClusterId: cmp.Or(n.lastClusterID.Load(), n.config.ClusterID), ProcessId: n.adoptionID}
 }
 
-// mayJoin applies Config.ClusterID. A restore creates a new ID, and has compared the setting with the backup's cluster.
+// acceptsCluster applies Config.ClusterID, which may also name the cluster from whose backup clusterID was restored,
+// because after a disaster the configuration is unchanged. restore may be nil.
+func (n *Node) acceptsCluster(clusterID uint64, restore *nodev1.Restore) bool {
+	return n.config.ClusterID == 0 || n.config.ClusterID == clusterID || n.config.ClusterID == restore.GetSourceClusterId()
+}
+
+// mayJoin accepts the source of a restore only during that restore, or to rebuild a store that this process has run.
 func (n *Node) mayJoin(topology *nodev1.Topology) bool {
-	isRestore := topology.Restore != nil && topology.Version == RestoreVersion
-	return n.config.ClusterID == 0 || n.config.ClusterID == topology.ClusterId || n.lastClusterID.Load() == topology.ClusterId || isRestore
+	if topology.Version == RestoreVersion || n.lastClusterID.Load() == topology.ClusterId {
+		return n.acceptsCluster(topology.ClusterId, topology.Restore)
+	}
+	return n.acceptsCluster(topology.ClusterId, nil)
 }
 
 // checkJoin returns an error unless the node can execute request, or has done so.

@@ -161,15 +161,14 @@ func (n *Node) runDirectory(ctx context.Context) error {
 // runStore returns nil only when ctx has ended.
 func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	n.setPhase(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: identity})
-	n.lastClusterID.Store(identity.ClusterId)
-	if configuredID := n.config.ClusterID; configuredID != 0 && configuredID != identity.ClusterId {
-		n.config.Logger.Warn("the store belongs to another cluster than cluster-id names", "store_cluster_id", identity.ClusterId, "cluster_id", configuredID)
-	}
-	if err := n.directory.DiscardPreparedJoin(); err != nil {
-		return err
-	}
 	topology, needsMark, err := n.directory.LoadTopology()
-	if err != nil {
+	// This precedes the report of any damage, after which the store's cluster would rebuild the node.
+	if !n.acceptsCluster(identity.ClusterId, topology.GetRestore()) {
+		return fmt.Errorf("the data directory %s belongs to cluster %d, but cluster-id is %d; mount this node's volume, or correct cluster-id or ONELOG_CLUSTER_ID",
+			n.config.DataDirectory, identity.ClusterId, n.config.ClusterID)
+	}
+	n.lastClusterID.Store(identity.ClusterId)
+	if err := errors.Join(err, n.directory.DiscardPreparedJoin()); err != nil {
 		return err
 	}
 	n.topology.Store(topology)

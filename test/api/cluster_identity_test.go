@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +22,43 @@ func (s *serverProcess) createCluster(t *testing.T, name string) string {
 	clusterID := getField(t, c.requireStatus(t, 0, "init", "--json", "--shards", "1", "--replicas", "1", s.clientAddress).stdout, "cluster_id")
 	require.Equal(t, clusterID, getField(t, c.requireStatus(t, 0, "status", "--json", "--endpoints", s.clientAddress).stdout, "cluster_id"))
 	return clusterID
+}
+
+func TestServer_StartsOnlyAStoreOfItsClusterIDOrOfThatClustersRestore(t *testing.T) {
+	var c commandLine
+	s, backupDirectory := newServerProcess(t), t.TempDir()
+	oldID, oldDirectory := s.createCluster(t, "onelog"), s.dataDirectory
+	requireValue := func(clusterID, expected string) {
+		s.launchProcess(t, c, s.getArguments("--cluster-id", clusterID))
+		require.Contains(t, c.requireStatus(t, 0, "get", "balance", "--endpoints", s.clientAddress).stdout, expected)
+		s.stopProcess(t)
+	}
+	requireRefusal := func(clusterID, storeClusterID string) {
+		s.launchProcess(t, c, s.getArguments("--cluster-id", clusterID))
+		devtest.WaitUntil(t, "the start or its refusal", func() bool {
+			output := s.readLog(t)
+			return strings.Contains(output, "opened the store") || strings.Contains(output, "ONELOG_CLUSTER_ID")
+		})
+		require.Contains(t, s.readLog(t), "belongs to cluster "+storeClusterID+", but cluster-id is "+clusterID)
+		require.EqualError(t, s.waitForExit(), "exit status 1")
+	}
+	c.requireStatus(t, 0, "put", "balance", "100", "--endpoints", s.clientAddress)
+	c.requireStatus(t, 0, "backup", backupDirectory, "--endpoints", s.clientAddress)
+	s.stopProcess(t)
+
+	s.dataDirectory = t.TempDir()
+	s.startProcess(t, c, s.getArguments("--cluster-id", oldID))
+	newID := getField(t, c.requireStatus(t, 0, "restore", "--json", backupDirectory, s.clientAddress).stdout, "cluster_id")
+	c.requireStatus(t, 0, "put", "balance", "25", "--endpoints", s.clientAddress)
+	s.stopProcess(t)
+	requireValue(oldID, "25")
+	requireValue(newID, "25")
+	requireRefusal("2", newID)
+
+	// The old volume has the same registered address.
+	s.dataDirectory = oldDirectory
+	requireRefusal(newID, oldID)
+	requireValue(oldID, "100")
 }
 
 func TestClient_UsesOnlyOneCluster(t *testing.T) {

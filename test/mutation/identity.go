@@ -27,6 +27,11 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestEmptyNode_WithoutAClusterIDIsAdoptedOnlyOnRequest")},
 	},
 	{
+		name:         "store_of_unnamed_cluster_starts",
+		replacements: []replacement{{"internal/node/node.go", "if !n.acceptsCluster(identity.ClusterId, topology.GetRestore()) {", "if false {"}},
+		tests:        []testName{{"test/api", "TestServer_StartsOnlyAStoreOfItsClusterIDOrOfThatClustersRestore"}},
+	},
+	{
 		name:         "node_ignores_its_cluster_id",
 		replacements: []replacement{{"internal/node/join.go", "case !n.mayJoin(request.Topology):", "case false:"}},
 		tests:        []testName{nameSimulationTest("TestEmptyNode_ThatNamesAnotherClusterIsNeverAdopted")},

@@ -763,9 +763,11 @@ type Restore struct {
 	// SHA-256 of the backup's manifest.
 	ManifestDigest []byte `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
 	// Added to each shard's last_version.
-	VersionGap    uint64 `protobuf:"varint,2,opt,name=version_gap,json=versionGap,proto3" json:"version_gap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionGap uint64 `protobuf:"varint,2,opt,name=version_gap,json=versionGap,proto3" json:"version_gap,omitempty"`
+	// The backup's cluster, which the nodes may still have as their cluster-id. 0 if it is unknown.
+	SourceClusterId uint64 `protobuf:"fixed64,3,opt,name=source_cluster_id,json=sourceClusterId,proto3" json:"source_cluster_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -808,6 +810,13 @@ func (x *Restore) GetManifestDigest() []byte {
 func (x *Restore) GetVersionGap() uint64 {
 	if x != nil {
 		return x.VersionGap
+	}
+	return 0
+}
+
+func (x *Restore) GetSourceClusterId() uint64 {
+	if x != nil {
+		return x.SourceClusterId
 	}
 	return 0
 }
@@ -2156,7 +2165,7 @@ type NodeStatus struct {
 	// The time from which a start of all nodes would continue, or 0: see clock.StoredTime.
 	StoredTimeMs         int64  `protobuf:"varint,20,opt,name=stored_time_ms,json=storedTimeMs,proto3" json:"stored_time_ms,omitempty"`
 	StoredTimeGeneration uint64 `protobuf:"varint,21,opt,name=stored_time_generation,json=storedTimeGeneration,proto3" json:"stored_time_generation,omitempty"`
-	// Cluster time has continued from the stored time, and no wall clock has agreed with it since.
+	// Cluster time has continued from the stored time, and most wall clocks have yet to agree with it.
 	AwaitsAcceptClock bool `protobuf:"varint,22,opt,name=awaits_accept_clock,json=awaitsAcceptClock,proto3" json:"awaits_accept_clock,omitempty"`
 	// Absent without an open store.
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
@@ -4263,11 +4272,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
 	"\x0fnext_replica_id\x18\x02 \x01(\x04R\rnextReplicaId\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"S\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\x7f\n" +
 	"\aRestore\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1f\n" +
 	"\vversion_gap\x18\x02 \x01(\x04R\n" +
-	"versionGap\"u\n" +
+	"versionGap\x12*\n" +
+	"\x11source_cluster_id\x18\x03 \x01(\x06R\x0fsourceClusterId\"u\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +

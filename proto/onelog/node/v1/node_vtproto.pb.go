@@ -219,6 +219,7 @@ func (m *Restore) CloneVT() *Restore {
 	}
 	r := new(Restore)
 	r.VersionGap = m.VersionGap
+	r.SourceClusterId = m.SourceClusterId
 	if rhs := m.ManifestDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1622,6 +1623,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.VersionGap != that.VersionGap {
+		return false
+	}
+	if this.SourceClusterId != that.SourceClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3808,6 +3812,12 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceClusterId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.VersionGap != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionGap))
@@ -7113,6 +7123,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.VersionGap != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionGap))
 	}
+	if m.SourceClusterId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9843,6 +9856,16 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceClusterId", wireType)
+			}
+			m.SourceClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18844,6 +18867,16 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceClusterId", wireType)
+			}
+			m.SourceClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
