@@ -326,10 +326,9 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem
-	for _, err := range []error{s.checkReplacement(descriptor), planner.CheckErasure(s.Topology, descriptor, reported)} {
-		if err != nil {
-			node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
-		}
+	// "node replace" rebuilds no fenced store.
+	if err := cmp.Or(planner.CheckErasure(s.Topology, descriptor, reported), s.checkReplacement(descriptor)); err != nil {
+		node.Problem = strings.TrimPrefix(node.Problem+"; "+err.Error(), "; ")
 	}
 	node.hasUnrecordedLocation = s.hasUnrecordedLocation(descriptor)
 	if node.hasUnrecordedLocation {
