@@ -41,6 +41,8 @@ type Config struct {
 	// Cluster's Node, Dial, Logger and Registry are set by Run.
 	Cluster                                cluster.Config
 	ClientListenAddress, HTTPListenAddress string
+	// HealthListenAddress, if set, serves the probes without TLS.
+	HealthListenAddress string
 	// AdvertiseHost replaces the host of the listen addresses when they are advertised.
 	AdvertiseHost string
 	// HTTPAllowedHosts are further names under which HTTP clients reach the node without TLS.
@@ -74,18 +76,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	var listeners []net.Listener
-	for _, address := range []string{config.ClientListenAddress, config.HTTPListenAddress} {
-		listener, err := plainNetwork.Listen(ctx, address)
-		if err != nil {
-			// With an ended context, Run only unlocks the data directory.
-			ended, cancel := context.WithCancel(ctx)
-			cancel()
-			_ = local.Run(ended)
-			return err
-		}
-		defer listener.Close()
-		listeners = append(listeners, listener)
+	ports, err := openListeners(ctx, plainNetwork, config)
+	defer ports.closeAll()
+	if err != nil {
+		// With an ended context, Run only unlocks the data directory.
+		ended, cancel := context.WithCancel(ctx)
+		cancel()
+		_ = local.Run(ended)
+		return err
 	}
 	if config.OnNodeCreated != nil {
 		config.OnNodeCreated(local)
@@ -96,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 		MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
 	})
 	defer api.Close()
-	return serveNode(ctx, config, local, api, listeners[0], listeners[1])
+	return serveNode(ctx, config, local, api, ports)
 }
 
 func (c *Config) fillDefaults() error {
@@ -152,10 +150,10 @@ type routingNode struct{ *node.Node }
 
 func (n routingNode) LoadTopology() *nodev1.Topology { return n.LoadRoutingTopology() }
 
-func serveNode(ctx context.Context, config Config, local *node.Node, api *server.Server, clientListener, httpListener net.Listener) error {
+func serveNode(ctx context.Context, config Config, local *node.Node, api *server.Server, ports listeners) error {
 	logger := config.Node.Logger
 	group, ctx := errgroup.WithContext(ctx)
-	clientListener, httpListener = api.WrapListener(clientListener), api.WrapListener(httpListener)
+	clientListener, httpListener := api.WrapListener(ports.client), api.WrapListener(ports.http)
 	var tlsConfig *tls.Config
 	if config.Credentials != nil {
 		tlsConfig = config.Credentials.NewServerConfig()
@@ -180,6 +178,10 @@ func serveNode(ctx context.Context, config Config, local *node.Node, api *server
 		"peer_address", config.Node.PeerAddress, "tls", tlsConfig != nil)
 	group.Go(func() error { return ignoreError(grpcServer.Serve(clientListener), grpc.ErrServerStopped) })
 	group.Go(func() error { return ignoreError(httpServer.Serve(httpListener), http.ErrServerClosed) })
+	probeServer := api.NewProbeServer()
+	if ports.health != nil {
+		group.Go(func() error { return ignoreError(probeServer.Serve(ports.health), http.ErrServerClosed) })
+	}
 	group.Go(func() error {
 		err := controller.Run(ctx)
 		return ignoreError(err, ctx.Err())
@@ -196,6 +198,7 @@ func serveNode(ctx context.Context, config Config, local *node.Node, api *server
 		group.Go(func() error {
 			api.Drain()
 			stopServers(grpcServer, httpServer)
+			_ = probeServer.Close()
 			return nil
 		})
 		return err

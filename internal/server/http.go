@@ -39,8 +39,7 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...st
 		})
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	s.registerProbes(mux)
 	// A collection occupies every worker, and compression would take about 1 MiB for each concurrent scrape.
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{CoalesceGather: true, DisableCompression: true}))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { s.serveAdministrative(w, r, administrative) })
@@ -76,14 +75,6 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...st
 		MaxHeaderBytes:    rpc.MaxHeaderSize,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
-}
-
-func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	if !s.config.Node.IsReady() || s.config.Node.IsLagging() {
-		writeJSON(w, http.StatusServiceUnavailable, jsonapi.Error{Code: "unavailable", Message: "node has not joined, has not caught up, or is stopping"})
-		return
-	}
-	fmt.Fprintln(w, "ok")
 }
 
 func (s *Server) serveAdministrative(w http.ResponseWriter, r *http.Request, administrative *http.ServeMux) {

@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/pbnjay/memory"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
@@ -65,7 +67,8 @@ func NewCommand(prepare func(*daemon.Config) error) *cobra.Command {
 With --cluster-id, that cluster adopts it without a command if it lists the node's address.
 
 Each flag can also be set in the environment (--data-dir is ONELOG_DATA_DIR) or in the
-configuration file (data-dir: VALUE). Flags override the environment, which overrides the file.`,
+configuration file (data-dir: VALUE). Flags override the environment, which overrides the file.
+Only ONELOG_TLS_* yields to the file, because the client commands read those variables too.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := settings.Apply(command.Flags(), os.Environ()); err != nil {
@@ -103,14 +106,15 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&config.ClientListenAddress, "client-address", "127.0.0.1:7401", "listen address for gRPC")
 	flags.StringVar(&config.HTTPListenAddress, "http-address", "127.0.0.1:7402", "listen address for HTTP")
 	flags.StringVar(&config.Node.PeerListenAddress, "peer-address", "127.0.0.1:7403", "listen address for Raft traffic")
+	flags.StringVar(&config.HealthListenAddress, "health-address", "", "listen address for only /healthz and /readyz, without TLS (default: none)")
 	flags.StringSliceVar(&config.HTTPAllowedHosts, "http-allowed-hosts", nil, "further host `names` that HTTP requests without TLS may use, such as that of a load balancer")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", "", "host under which others reach this node (default: the host of each listen address)")
 	flags.StringVar(&config.Node.PeerAddress, "advertise-peer-address", "", "HOST:PORT under which other nodes reach --peer-address, behind a proxy or port mapping")
 	settings.AddTLSFlags(flags, &o.tlsFiles)
 	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listening beyond loopback without TLS, so that anyone who can connect is an administrator")
 
-	config.Node.MemoryBudget = node.DefaultMemoryBudget
-	flags.Var((*settings.Size)(&config.Node.MemoryBudget), "memory-budget", "memory of the whole process")
+	config.Node.MemoryBudget = computeMemoryBudget(memlimit.FromCgroup, memory.TotalMemory())
+	flags.Var((*settings.Size)(&config.Node.MemoryBudget), "memory-budget", "memory of the whole process; in a container, the default is half of its limit")
 	flags.Var((*settings.Size)(&config.Node.MemtableBudget), "memtable-budget", "memory for unflushed records (default: a fifth of the memory budget)")
 	flags.Var((*settings.Size)(&config.Node.LogSegmentSize), "log-segment-size", "size of one log file"+formatDefaultSize(node.DefaultLogSegmentSize))
 	flags.Var((*settings.Size)(&config.Node.LogReplayBudget), "log-replay-budget", "unflushed log that a restart may have to replay"+formatDefaultSize(node.DefaultLogReplayBudget))

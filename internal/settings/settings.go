@@ -21,7 +21,8 @@ const (
 	// FileFlag is the name of the flag that holds the configuration file's path.
 	FileFlag = "config"
 
-	variablePrefix = "ONELOG_"
+	variablePrefix    = "ONELOG_"
+	tlsVariablePrefix = variablePrefix + "TLS_"
 )
 
 // clientVariables configure client commands, and may be set in the same shell.
@@ -38,10 +39,24 @@ func getVariableName(flagName string) string {
 // getFlagName returns the flag of a key, which may have underscores.
 func getFlagName(key string) string { return strings.ReplaceAll(key, "_", "-") }
 
-// Apply sets the flags that the command line has not set, from environment
-// ("NAME=VALUE") and then from the file that FileFlag names. An unknown ONELOG_
-// variable or key is an error, and so is a path that CheckPathFlags refuses.
+// Apply sets the flags that the command line has not set, from environment ("NAME=VALUE") and then from the
+// file that FileFlag names. The TLS variables come last, because a shell may have an operator's certificate in them.
+// An unknown ONELOG_ variable or key is an error, and so is a path that CheckPathFlags refuses.
 func Apply(flags *pflag.FlagSet, environment []string) error {
+	isTLSVariable := func(entry string) bool { return strings.HasPrefix(entry, tlsVariablePrefix) }
+	if err := applyEnvironment(flags, slices.DeleteFunc(slices.Clone(environment), isTLSVariable)); err != nil {
+		return err
+	}
+	if path := flags.Lookup(FileFlag).Value.String(); path != "" {
+		if err := applyFile(flags, path); err != nil {
+			return fmt.Errorf("configuration file %s: %w", path, err)
+		}
+	}
+	// The other variables have set their flags, so they change nothing here.
+	return applyEnvironment(flags, environment)
+}
+
+func applyEnvironment(flags *pflag.FlagSet, environment []string) error {
 	for _, entry := range environment {
 		variable, value, _ := strings.Cut(entry, "=")
 		name, hasPrefix := strings.CutPrefix(variable, variablePrefix)
@@ -51,13 +66,6 @@ func Apply(flags *pflag.FlagSet, environment []string) error {
 		if err := setFlag(flags, strings.ToLower(name), value); err != nil {
 			return fmt.Errorf("environment variable %s: %w", variable, err)
 		}
-	}
-	path := flags.Lookup(FileFlag).Value.String()
-	if err := CheckPathFlags(flags); err != nil || path == "" {
-		return err
-	}
-	if err := applyFile(flags, path); err != nil {
-		return fmt.Errorf("configuration file %s: %w", path, err)
 	}
 	return CheckPathFlags(flags)
 }

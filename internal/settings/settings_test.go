@@ -15,7 +15,7 @@ func applySettings(t *testing.T, fileContent string, environment []string, argum
 	path := filepath.Join(t.TempDir(), "onelog.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(fileContent), 0o600))
 	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
-	for _, name := range []string{settings.FileFlag, "from-flag", "from-environment", "from-file"} {
+	for _, name := range []string{settings.FileFlag, "from-flag", "from-environment", "from-file", "tls-cert", "tls-key"} {
 		flags.String(name, "", "")
 	}
 	flags.Var(new(settings.Size), "size", "")
@@ -30,6 +30,13 @@ func TestApply_PrefersFlagThenEnvironmentThenFile(t *testing.T) {
 	for name, expected := range map[string]string{"from-flag": "flag", "from-environment": "a=b", "from-file": "010", "size": "1536KiB"} {
 		require.Equal(t, expected, flags.Lookup(name).Value.String())
 	}
+}
+
+func TestApply_PrefersTheFileToTheTLSVariables(t *testing.T) {
+	flags, err := applySettings(t, "tls-cert: node.crt\n", []string{"ONELOG_TLS_CERT=operator.crt", "ONELOG_TLS_KEY=mounted.key"})
+	require.NoError(t, err)
+	require.Equal(t, "node.crt", flags.Lookup("tls-cert").Value.String())
+	require.Equal(t, "mounted.key", flags.Lookup("tls-key").Value.String())
 }
 
 func TestApply_AcceptsFileWithoutSettings(t *testing.T) {

@@ -125,9 +125,9 @@ func TestServer_RefusesUnsafeOrUnknownSettings(t *testing.T) {
 func TestServer_RunsFromDeployedConfigurationFile(t *testing.T) {
 	s, certificates := newServerProcess(t), createCertificates(t)
 	// The environment and the flags replace the paths and addresses of a real host.
-	c := certificates.newCommandLine("node")
+	c, files := certificates.newCommandLine("admin"), certificates.getFiles("node")
 	c.environment = append(c.environment, "ONELOG_CONFIG=../../deploy/onelog.yaml", "ONELOG_ADVERTISE_HOST=localhost", "ONELOG_DATA_DIR=/dev/null/overridden")
-	s.startProcess(t, c, s.getArguments())
+	s.startProcess(t, c, s.getArguments("--tls-ca", files.CA, "--tls-cert", files.Certificate, "--tls-key", files.Key))
 	require.Contains(t, s.readLog(t), "client_address=localhost:")
 	certificates.newCommandLine("admin").requireStatus(t, 0, "init", "--shards", "1", "--replicas", "1", s.clientAddress)
 	s.waitForLog(t, "cluster_name=production")
