@@ -25,6 +25,8 @@ type backupSummary struct {
 	SizeBytes     uint64    `json:"size_bytes"`
 	StartTime     time.Time `json:"start_time"`
 	EndTime       time.Time `json:"end_time"`
+	// CutTime is zero if each shard is at its own moment.
+	CutTime time.Time `json:"cut_time,omitzero"`
 	// IncompleteShards may lack acknowledged writes.
 	IncompleteShards []uint32 `json:"incomplete_shards,omitempty"`
 }
@@ -34,10 +36,12 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup DIRECTORY",
 		Short: "Copy a running cluster to a new or empty directory",
 		Long: `Copy every shard from its leader, with versions, TTLs and idempotency records.
-Each shard is consistent by itself, at some moment between the start and the end of the backup.
+All shards are at one instant near the end of the backup, while writes go on.
+After an interruption, the same command resumes.
 
 With --from-survivors, a shard without a leader is copied from its most recent running replica.
-It then lacks the acknowledged writes that only the other replicas have.`,
+It then lacks the acknowledged writes that only the other replicas have. With that flag, and
+until a rolling upgrade is complete, each shard is copied at its own moment, and nothing resumes.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)
@@ -60,7 +64,7 @@ It then lacks the acknowledged writes that only the other replicas have.`,
 		}
 		summary := backupSummary{
 			ClusterName: manifest.ClusterName, FormatVersion: manifest.GetFormatVersion(), ShardCount: len(manifest.Shards),
-			StartTime: manifest.StartTime, EndTime: manifest.EndTime, IncompleteShards: manifest.IncompleteShards,
+			StartTime: manifest.StartTime, EndTime: manifest.EndTime, CutTime: manifest.CutTime, IncompleteShards: manifest.IncompleteShards,
 		}
 		for _, shard := range manifest.Shards {
 			summary.RecordCount += shard.RecordCount
@@ -74,11 +78,19 @@ It then lacks the acknowledged writes that only the other replicas have.`,
 			title = "Backup"
 			warning = fmt.Sprintf("%d shards had no leader, and may lack acknowledged writes: %s\n", len(shardIDs), formatIDs(shardIDs))
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%s of cluster %q from %s: %d shards, %d records, %s, format version %d.\n%s", title, summary.ClusterName,
-			summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes), summary.FormatVersion, warning)
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s of cluster %q from %s: %d shards, %d records, %s, format version %d.\n%s\n%s", title,
+			summary.ClusterName, summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes),
+			summary.FormatVersion, describeConsistency(summary.CutTime), warning)
 		return err
 	}
 	return command
+}
+
+func describeConsistency(cutTime time.Time) string {
+	if cutTime.IsZero() {
+		return "It is consistent per shard: each shard is at its own moment."
+	}
+	return fmt.Sprintf("All shards are at one cut, of %s.", cutTime.Format("2006-01-02T15:04:05.000Z07:00"))
 }
 
 func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Directory, check bool,

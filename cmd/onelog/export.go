@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/backup/bulk"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
@@ -22,10 +23,12 @@ func newExportCommand() *cobra.Command {
 		Short: "Write all records to a new JSON Lines file",
 		Long: `Write every record, with its version and expiry, and every idempotency record, in
 the format of import. FILE "-" is standard output; the summary then goes to standard error.
-A running cluster is not exported at one instant: stop writers for a consistent copy.`,
+The records are those of one instant, while writes go on. They are first copied to a temporary
+directory beside FILE, or for standard output in $TMPDIR, which needs space for all of them.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)
+	prefix := command.Flags().String("prefix", "", "export only the keys that begin with this, and no idempotency records")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var summary bulk.ExportSummary
 		writeRecords := func(output io.Writer) error {
@@ -40,13 +43,23 @@ A running cluster is not exported at one instant: stop writers for a consistent 
 			defer admin.Close()
 			progress := bulk.NewProgress(os.Stderr, int64(len(admin.GetTopology().Shards)-1), "shards")
 			defer progress.Close()
-			summary, err = exporter.Export(command.Context(), admin, func(doneCount, _ int) { progress.SetCount(int64(doneCount)) })
+			scratchPath, err := createScratchDirectory(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(scratchPath)
+			summary, err = exporter.Export(command.Context(), admin, bulk.ExportOptions{
+				Scratch: backup.Directory{FS: disk.NewOS(), Path: scratchPath}, Prefix: []byte(*prefix),
+				OnProgress: func(doneCount, _ int) { progress.SetCount(int64(doneCount)) },
+			})
 			return err
 		}
 		if arguments[0] == standardStream {
-			err = writeRecords(command.OutOrStdout())
+			output := command.OutOrStdout()
 			command.SetOut(command.ErrOrStderr())
+			// SIGPIPE would leave the scratch directory behind.
 			tolerateOutputErrors(command)
+			err = writeRecords(output)
 		} else {
 			tolerateOutputErrors(command)
 			err = createCompleteFile(arguments[0], writeRecords)
@@ -57,11 +70,19 @@ A running cluster is not exported at one instant: stop writers for a consistent 
 		if flags.json {
 			return printJSON(command.OutOrStdout(), summary)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Exported %d records, of which %d are idempotency records, in %s.\n",
-			summary.RecordCount, summary.IdempotencyCount, humanize.IBytes(summary.SizeBytes))
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Exported %d records, of which %d are idempotency records, in %s.\n%s\n",
+			summary.RecordCount, summary.IdempotencyCount, humanize.IBytes(summary.SizeBytes), describeConsistency(summary.CutTime))
 		return err
 	}
 	return command
+}
+
+// createScratchDirectory uses the file system of the output at path, which must have space for the records anyway.
+func createScratchDirectory(path string) (string, error) {
+	if path == standardStream {
+		return os.MkdirTemp("", "onelog-export-")
+	}
+	return os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 }
 
 // createCompleteFile gives the file its name only once it is complete and durable.

@@ -47,6 +47,8 @@ type Manifest struct {
 	// in IncompleteShards, and none that was sent after EndTime.
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`
+	// CutTime is the cluster time of the cut at which all shards are. It is zero if each is at its own moment.
+	CutTime time.Time `json:"cut_time,omitzero"`
 	// Shards[i] describes shard i+1.
 	Shards []ShardFile `json:"shards"`
 	// IncompleteShards had no leader, so their files may lack acknowledged writes.

@@ -41,20 +41,54 @@ func (p *transferProgress) finishAttempt(err error) error {
 func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, visitCounter func(lastVersion uint64) error,
 	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
 ) error {
-	var lastKey []byte
+	visitor := &recordVisitor{visitCounter: visitCounter, visit: visit}
+	return client.CallLeader(ctx, shardID, func(address string) error {
+		startKey := string(visitor.lastKey)
+		status, err := client.GetStatus(ctx, address, true)
+		if err != nil {
+			return err
+		}
+		visitor.clusterTime = status.ClusterTimeMs
+		err = readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
+			return visitor.readStream(ctx, receive)
+		})
+		if string(visitor.lastKey) != startKey {
+			return cluster.MarkProgress(err)
+		}
+		return err
+	})
+}
+
+// VisitRecords is StreamRecords for a shard's file, which is of cutTime.
+func (d Directory) VisitRecords(ctx context.Context, shardID uint32, cutTime time.Time, visitCounter func(lastVersion uint64) error,
+	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
+) error {
+	visitor := &recordVisitor{clusterTime: uint64(cutTime.UnixMilli()), visitCounter: visitCounter, visit: visit}
+	return d.ReadFile(shardID, func(receive snapshot.ReceiveFunc) error { return visitor.readStream(ctx, receive) })
+}
+
+// recordVisitor decodes the records of one shard's snapshots, and skips the keys up to the last one that it has visited.
+type recordVisitor struct {
+	clusterTime  uint64
+	visitCounter func(lastVersion uint64) error
+	visit        func(kind keyspace.Kind, key []byte, record keyspace.Record) error
+	lastKey      []byte
+}
+
+func (v *recordVisitor) readStream(ctx context.Context, receive snapshot.ReceiveFunc) error {
 	var shardTime shardtime.Time
-	var clusterTime uint64
+	clusterTime := v.clusterTime
 	visitState := func(state *nodev1.AppliedState) error {
 		shardTime = shardtime.FromState(state)
 		// A shard that takes no writes has not logged the time since its last entry, which must not count as retention.
 		shardTime.RetentionLag += int64(clusterTime - min(clusterTime, shardTime.Deadline))
-		return retry.MarkPermanent(visitCounter(state.LastVersion))
+		return retry.MarkPermanent(v.visitCounter(state.LastVersion))
 	}
-	add := func(key, encoded []byte) error {
-		if bytes.Compare(key, lastKey) <= 0 {
+	_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, func(key, encoded []byte) error {
+		if bytes.Compare(key, v.lastKey) <= 0 {
 			return nil
 		}
-		lastKey = append(lastKey[:0], key...)
+		v.lastKey = append(v.lastKey[:0], key...)
 		record, err := keyspace.DecodeRecord(encoded)
 		if err == nil && len(key) < keyspace.PrefixSize {
 			err = fmt.Errorf("engine key %q is shorter than its prefix", key)
@@ -64,34 +98,36 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 			if kind.UsesRetentionTime() && record.ExpiresAt != 0 {
 				record.ExpiresAt = shardTime.ToDeadline(record.ExpiresAt)
 			}
-			err = visit(kind, key[keyspace.PrefixSize:], record)
+			err = v.visit(kind, key[keyspace.PrefixSize:], record)
 		}
 		return retry.MarkPermanent(err)
-	}
-	return client.CallLeader(ctx, shardID, func(address string) error {
-		startKey := string(lastKey)
-		status, err := client.GetStatus(ctx, address, true)
-		if err != nil {
-			return err
-		}
-		clusterTime = status.ClusterTimeMs
-		err = readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
-			_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, add)
-			return err
-		})
-		if string(lastKey) != startKey {
-			return cluster.MarkProgress(err)
-		}
-		return err
 	})
+	return err
 }
 
-// copyShard is one attempt to store a shard in a file of directory.
-func copyShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, directory Directory,
+// fileWriter stores one snapshot stream.
+type fileWriter func(snapshot.ReceiveFunc) (ShardFile, error)
+
+func (d Directory) newFileWriter(ctx context.Context, shardID uint32) fileWriter {
+	return func(receive snapshot.ReceiveFunc) (ShardFile, error) { return writeShardFile(ctx, d, shardID, receive) }
+}
+
+// copyLeader stores a linearizable snapshot of a shard.
+func copyLeader(ctx context.Context, client *cluster.Client, shardID uint32, writeFile fileWriter) (file ShardFile, _ error) {
+	var progress transferProgress
+	err := client.CallLeader(ctx, shardID, func(address string) (err error) {
+		file, err = copyShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, writeFile, &progress)
+		return err
+	})
+	return file, err
+}
+
+// copyShard is one attempt to store a shard.
+func copyShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, writeFile fileWriter,
 	progress *transferProgress,
 ) (file ShardFile, err error) {
 	err = readShard(ctx, client, address, request, func(receive snapshot.ReceiveFunc) (err error) {
-		file, err = writeShardFile(ctx, directory, request.ShardId, func() (*nodev1.SnapshotChunk, error) {
+		file, err = writeFile(func() (*nodev1.SnapshotChunk, error) {
 			chunk, err := receive()
 			if err == nil {
 				progress.chunkCount++

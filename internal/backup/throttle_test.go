@@ -59,7 +59,7 @@ func TestBackupAndExport_HaveEveryRecordOfAThrottledShard(t *testing.T) {
 	var exported strings.Builder
 	exporter, err := bulk.BeginExport(&exported)
 	require.NoError(t, err)
-	_, err = exporter.Export(devtest.NewContext(t), admin, nil)
+	_, err = exporter.Export(devtest.NewContext(t), admin, bulk.ExportOptions{Scratch: backup.Directory{FS: disk.NewOS(), Path: t.TempDir()}})
 	require.NoError(t, err)
 	for _, key := range acknowledgedKeys {
 		require.True(t, strings.Contains(exported.String(), key), "the export lacks %s", key)

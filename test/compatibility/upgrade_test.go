@@ -145,6 +145,8 @@ func TestExternalUpgrade_RollsFromThePreviousReleaseUnderLoad(t *testing.T) {
 	selectBinary(current)
 	c.RequireSuccess("verify")
 	require.Contains(t, c.RequireSuccess("status"), fmt.Sprintf("%d (%d once these nodes run this release: 5)", format.PreviousVersion, format.CurrentVersion))
+	require.Contains(t, c.RequireSuccess("backup", filepath.Join(t.TempDir(), "mixed")), "consistent per shard")
+	require.Contains(t, c.RequireSuccess("export", filepath.Join(t.TempDir(), "mixed.jsonl")), "consistent per shard")
 	require.NoError(t, c.Terminate(5))
 	oldDirectory := filepath.Join(t.TempDir(), "old")
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(c.GetDataDirectory(5))))

@@ -66,7 +66,7 @@ var exactlyOnceMutations = []mutation{
 	},
 	{
 		name:         "export_counts_unlogged_time",
-		replacements: []replacement{{"internal/backup/stream.go", "clusterTime = status.ClusterTimeMs", "_ = status"}},
+		replacements: []replacement{{"internal/backup/stream.go", "visitor.clusterTime = status.ClusterTimeMs", "_ = status"}},
 		tests:        []testName{{"internal/testkit/sim", "TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites"}},
 	},
 	{

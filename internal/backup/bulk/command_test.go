@@ -102,7 +102,8 @@ func TestExportAndImport_KeepRecordsVersionsAndIdempotencyWithAnotherShardCount(
 	summary := clustertest.DecodeJSON[bulk.ExportSummary](t, source.RequireSuccess("export", path, "--json"))
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, bulk.ExportSummary{RecordCount: 9, IdempotencyCount: 2, SizeBytes: uint64(len(content))}, summary)
+	require.NotZero(t, summary.CutTime)
+	require.Equal(t, bulk.ExportSummary{RecordCount: 9, IdempotencyCount: 2, SizeBytes: uint64(len(content)), CutTime: summary.CutTime}, summary)
 	target.RequireFailure("already exists", "export", path)
 	var exports []string
 	stallTime := devtest.NewHostClock(t).MeasureStalls(func() {

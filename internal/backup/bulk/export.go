@@ -1,10 +1,12 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
@@ -25,6 +27,8 @@ type ExportSummary struct {
 	RecordCount      uint64 `json:"record_count"`
 	IdempotencyCount uint64 `json:"idempotency_count"`
 	SizeBytes        uint64 `json:"size_bytes"`
+	// CutTime is the cluster time of the cut. It is zero if each shard is at its own moment.
+	CutTime time.Time `json:"cut_time,omitzero"`
 }
 
 // Exporter writes one export. It interleaves the blocks of concurrent shards.
@@ -48,17 +52,43 @@ func (e *Exporter) writeBoundary(name string) error {
 	return e.writeBlock(fmt.Appendf(nil, "{\"version_counter\":\"%d\",\"export\":%q}\n", e.versionCounter, name), ExportSummary{})
 }
 
-// Export writes a version_counter line, one line per record in no particular
-// order, and the last line. onProgress may be nil.
-func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, onProgress cluster.ProgressFunc) (ExportSummary, error) {
-	topology := admin.GetTopology()
+// ExportOptions describes an export.
+type ExportOptions struct {
+	// Scratch is an empty directory for a copy of the exported records. The caller deletes its files.
+	Scratch backup.Directory
+	// Prefix selects the data records whose keys begin with it, and no idempotency record, unless it is empty.
+	Prefix []byte
+	// OnProgress may be nil.
+	OnProgress cluster.ProgressFunc
+}
+
+func (o *ExportOptions) selectsRecord(kind keyspace.Kind, key []byte) bool {
+	return len(o.Prefix) == 0 || kind.IsUserData() && bytes.HasPrefix(key, o.Prefix)
+}
+
+// recordSource visits the records of one shard, as backup.StreamRecords does.
+type recordSource func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error
+
+// Export writes a version_counter line, one line per record in no particular order, and the last line.
+// The records are those of one cut, if the cluster supports cuts.
+func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, options ExportOptions) (_ ExportSummary, err error) {
+	topology, onProgress := admin.GetTopology(), options.OnProgress
+	var readRecords recordSource = func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
+		return backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, visit)
+	}
+	if cluster.SupportsCuts(topology) {
+		if readRecords, err = e.copyToScratch(ctx, admin, &options); err != nil {
+			return e.summary, err
+		}
+		onProgress = nil
+	}
 	var shardIDs []uint32
 	for id := 1; id < len(topology.Shards); id++ {
 		shardIDs = append(shardIDs, uint32(id))
 	}
 	getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
-	err := cluster.ForEachShard(ctx, shardIDs, getLeader, shardsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
-		return e.exportShard(ctx, admin, shardID)
+	err = cluster.ForEachShard(ctx, shardIDs, getLeader, shardsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
+		return e.exportShard(ctx, shardID, readRecords, &options)
 	})
 	if err == nil {
 		err = e.writeBoundary(exportEnd)
@@ -66,11 +96,29 @@ func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, onProgress
 	return e.summary, err
 }
 
-func (e *Exporter) exportShard(ctx context.Context, admin *cluster.Client, shardID uint32) error {
+// copyToScratch precedes the first record, because no record is final before the cut, which follows all snapshots.
+func (e *Exporter) copyToScratch(ctx context.Context, admin *cluster.Client, options *ExportOptions) (_ recordSource, err error) {
+	var keepsKey func([]byte) bool
+	if len(options.Prefix) > 0 {
+		keepsKey = func(key []byte) bool {
+			return len(key) < keyspace.PrefixSize || options.selectsRecord(keyspace.GetKind(key), key[keyspace.PrefixSize:])
+		}
+	}
+	_, e.summary.CutTime, err = backup.CopyAtCut(ctx, admin, options.Scratch, backup.CopyOptions{KeepsKey: keepsKey, OnProgress: options.OnProgress})
+	cutTime := e.summary.CutTime
+	return func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
+		if err := options.Scratch.VisitRecords(ctx, shardID, cutTime, e.writeVersionCounter, visit); err != nil {
+			return err
+		}
+		return options.Scratch.FS.Remove(options.Scratch.GetShardPath(shardID))
+	}, err
+}
+
+func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords recordSource, options *ExportOptions) error {
 	var block []byte
 	var counts ExportSummary
-	err := backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
-		if kind.IsKnown() && !kind.IsExported() {
+	err := readRecords(ctx, shardID, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
+		if kind.IsKnown() && !kind.IsExported() || !options.selectsRecord(kind, key) {
 			return nil
 		}
 		exported := record{key: key, value: stored.Value, version: stored.Version, expiresAtMs: stored.ExpiresAt}

@@ -113,7 +113,7 @@ func TestFullDisks_ServeBackupsAndResumeWritesAfterExpiry(t *testing.T) {
 		require.NoError(s.t, s.runAsOperator(s.ctx, rejoinLimit, func(ctx context.Context, admin *cluster.Client) error {
 			_, backupError := backup.Create(ctx, admin, backup.Directory{FS: simdisk.New(1).Mount(), Path: "/backup"}, nil)
 			exporter, _ := bulk.BeginExport(io.Discard)
-			_, exportError := exporter.Export(ctx, admin, nil)
+			_, exportError := exporter.Export(ctx, admin, bulk.ExportOptions{Scratch: backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}})
 			return errors.Join(backupError, exportError)
 		}))
 		s.waitUntilDisksHaveSpace(time.Until(expiryTime) + 10*time.Second)

@@ -1,0 +1,56 @@
+package main
+
+func init() { mutations = append(mutations, cutMutations...) }
+
+var slowCutTest = []testName{{"internal/testkit/sim", "TestBackup_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader"}}
+
+// cutMutations each break one rule of a cut, or of the copy of a cluster at one.
+var cutMutations = []mutation{
+	{
+		name:         "cut_has_later_entries",
+		replacements: []replacement{{"internal/shard/cut.go", "case index > cut.lastIndex:", "case false:"}},
+		tests:        slowCutTest,
+	},
+	{
+		name:         "cut_holds_no_writes",
+		replacements: []replacement{{"internal/shard/waiting.go", "s.leader.holdCount > 0 || ", ""}},
+		tests:        slowCutTest,
+	},
+	{
+		name: "cut_steps_overlap",
+		replacements: []replacement{{"internal/cluster/cut.go", "{openStream, beginCut, finishCut}",
+			"{openStream, func(index int) error { _ = beginCut(index); return finishCut(index) }}"}},
+		tests: slowCutTest,
+	},
+	{
+		name:         "cut_is_not_confirmed",
+		replacements: []replacement{{"internal/shard/cut.go", "s.leader.unconfirmedCuts.Push(cut)", "onFinish(cut.position, nil)"}},
+		tests:        []testName{{"internal/testkit/sim", "TestTakeCut_FailsIfNoMajorityConfirmsALeader"}},
+	},
+	{
+		name:         "cut_hold_is_unbounded",
+		replacements: []replacement{{"internal/node/cut.go", "maxHoldTimeout = 500 * time.Millisecond", "maxHoldTimeout = time.Hour"}},
+		tests:        []testName{{"internal/testkit/sim", "TestTakeCut_HoldsWritesForABoundedTimeIfItsCoordinatorStalls"}},
+	},
+	{
+		name:         "backup_replays_no_log",
+		replacements: []replacement{{"internal/backup/replay.go", "changes.State, changes.Records = pass.Export()", "changes.State, _ = pass.Export()"}},
+		tests:        slowCutTest,
+	},
+	{
+		name:         "backup_copies_log_only_at_end",
+		replacements: []replacement{{"internal/backup/cut.go", "logCopyInterval = 250 * time.Millisecond", "logCopyInterval = time.Hour"}},
+		tests:        []testName{{"internal/testkit/sim", "TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot"}},
+	},
+	{
+		name:         "log_ignores_its_readers",
+		replacements: []replacement{{"internal/storage/logstore/readers.go", "found && index < lastIndex", "found && index < lastIndex && false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestBackup_ResumesAfterADowntimeThatOnlyTheRetentionBudgetCovers"}},
+	},
+	{
+		name: "backup_keeps_deleted_records",
+		replacements: []replacement{{"internal/snapshot/merge.go", "if err != nil || isReplaced {", "if err != nil || isReplaced && !isDeleted(key) {"},
+			{"internal/snapshot/merge.go", "var version uint64", "var version uint64\nisDeleted := func(key []byte) bool { record, _ := changes.Records.Get(key); return len(record) == 0 }"}},
+		tests: []testName{{"internal/testkit/sim", "TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot"}},
+	},
+}
