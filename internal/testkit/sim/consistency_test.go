@@ -130,6 +130,7 @@ func TestRetry_ReturnsTheFirstResultAfterLeaderChangeRestartAndSnapshot(t *testi
 		s.applyRequest(newPut(holdKey, "changed"))
 		requireFirstResults := func(machine *simNode) {
 			for request, expected := range originals {
+				expected.IsReplayed = request.Idempotency != nil
 				require.Equal(s.t, expected.String(), s.applyAsLeader(machine, request).String())
 			}
 			require.Equal(s.t, "3", s.readValue(counterKey))
