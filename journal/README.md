@@ -19,6 +19,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [Client failover without retry storms](client-failover.md) | current |
 | client | [The framed client protocol](client-protocol.md) | current |
 | client | [HTTP identities, conditions and hosts](http-semantics.md) | current |
+| client | [Nodes push leaders](pushed-leaders.md) | current |
 | commands | [Deadlines of the admin client](admin-deadlines.md) | current |
 | commands | [Outcomes and files of commands](command-outcomes.md) | current |
 | consensus | [Failover in 400 ms](failover.md) | current |

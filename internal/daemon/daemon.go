@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	api = server.New(server.Config{
 		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: config.Node.Logger, Registry: config.Registry,
 		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
-		MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
+		Leaders: local.GetLeaders(), MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
 	})
 	defer api.Close()
 	return serveNode(ctx, config, local, api, ports)

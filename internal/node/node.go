@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -45,6 +46,7 @@ type Node struct {
 	directory datadir.Directory
 	lock      io.Closer
 	metrics   *metrics
+	leaders   *leaders.Table
 	// checkedCallers maps a registered client address to the ID of the process that last answered there.
 	checkedCallers sync.Map
 
@@ -75,7 +77,7 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, adoptionID: rand.Uint64(),
+		config: config, adoptionID: rand.Uint64(), leaders: leaders.NewTable(),
 		directoryLock: semaphore.NewWeighted(1), reload: make(chan struct{}, 1), saturationEvents: make(chan struct{}, 1), drainConnections: func() {},
 	}
 	n.phase.Store(&phase{state: nodev1.NodeStatus_STATE_STARTING, identity: &nodev1.Identity{}})
@@ -102,6 +104,9 @@ func New(config Config) (*Node, error) {
 	}
 	return n, nil
 }
+
+// GetLeaders returns the leaders that the node's replicas know.
+func (n *Node) GetLeaders() *leaders.Table { return n.leaders }
 
 // Run serves until ctx ends or the disk fails, and then unlocks the directory.
 func (n *Node) Run(ctx context.Context) (err error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -19,6 +20,8 @@ type hostedReplica struct {
 	flush           flushState
 	space           spaceState
 	evidence        evidence
+	// publishedTerm is the last term whose leader is in Node.leaders.
+	publishedTerm uint64
 	// suspended is set while a snapshot or an erasure replaces the replica.
 	suspended bool
 	// recoveredIndex is the flushed index at the start, and replayedCount the entries after it.
@@ -47,10 +50,19 @@ func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log lo
 	return hosted, nil
 }
 
+// publishLeader passes the leader of the replica's term to the node's clients, once that is known.
+func (w *worker) publishLeader(hosted *hostedReplica) {
+	if nodeID := hosted.GetLeaderNodeID(); nodeID != 0 && hosted.GetShard() != keyspace.MetadataShard {
+		hosted.publishedTerm = hosted.GetTerm()
+		w.store.node.leaders.SetLeader(hosted.GetShard(), leaders.Leader{NodeID: nodeID, Term: hosted.publishedTerm})
+	}
+}
+
 func (w *worker) removeReplica(hosted *hostedReplica) {
 	isRemoved := func(other *hostedReplica) bool { return other == hosted }
 	w.replicas, w.dirty = slices.DeleteFunc(w.replicas, isRemoved), slices.DeleteFunc(w.dirty, isRemoved)
 	w.shards[hosted.GetShard()] = nil
+	w.store.node.leaders.DeleteShard(hosted.GetShard())
 	w.flusher.releaseUsage(hosted)
 	w.setCurrent(hosted, false)
 }

@@ -355,6 +355,9 @@ func (w *worker) markDirty(hosted *hostedReplica) {
 
 func (w *worker) processReplica(hosted *hostedReplica) {
 	hosted.Process()
+	if hosted.GetTerm() != hosted.publishedTerm {
+		w.publishLeader(hosted)
+	}
 	w.flusher.updateUsage(hosted)
 }
 
@@ -427,6 +430,7 @@ func (w *worker) deliverReplies() {
 func (w *worker) deactivateReplicas() {
 	for _, hosted := range w.replicas {
 		hosted.Deactivate()
+		w.store.node.leaders.DeleteShard(hosted.GetShard())
 	}
 	w.resumeTasks(readJob{items: w.fetches, err: errStoreClosed})
 	w.deliverReplies()

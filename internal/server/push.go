@@ -16,9 +16,9 @@ import (
 const (
 	// coalescingDelay lets the elections of one copyset share a message.
 	coalescingDelay = 2 * time.Millisecond
-	// pausePerSubscriber separates two pushes. It exceeds the cost of one write to a socket, so that
-	// continuous changes take less than one core, whatever the number of subscribers.
-	pausePerSubscriber = 20 * time.Microsecond
+	// pausePerSubscriber separates two pushes. It is about twice the time per connection in BenchmarkPush, so that
+	// continuous changes take about half of a core, whatever the number of subscribers.
+	pausePerSubscriber = 40 * time.Microsecond
 )
 
 // leaderPublisher pushes the leaders that this node's replicas know to the streams that have subscribed.
