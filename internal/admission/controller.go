@@ -13,21 +13,27 @@ const (
 	heavyLimitPercent, lightLimitPercent = 150, 200
 	// A shard counts with at most 1/hotShardDivisor of the limit. Its leader's own Limiter refuses its excess.
 	hotShardDivisor = 4
-	// A request that has waited for longer than queueDelay before it is read gets a lower limit, down to 1/lateLimitDivisor.
-	queueDelay, lateLimitDivisor = queueDelayMs * time.Millisecond, 4
+	// QueueDelay is the time in sockets that counts as a queue.
+	QueueDelay = queueDelayMs * time.Millisecond
+	// A request that has waited for longer gets a lower limit, down to 1/lateLimitDivisor.
+	lateLimitDivisor = 4
 	// maxTransitDelay bounds the effect of one client's wrong clock on the estimate of the unread requests.
-	maxTransitDelay = 5 * time.Second
+	maxTransitDelay = time.Minute
 	// minGrowthWindowCount windows of a growing backlog are more than one burst or one short stall.
 	minGrowthWindowCount = 3
 	// stallUpdateCount updates without a result for a shard, but with results for others, mark that shard as stalled.
 	stallUpdateCount = 4
+	// transitUpdateCount intervals smooth the estimate of unread requests, because a loop alternates between reading and writing.
+	transitUpdateCount = 4
+	// Requests that time out in sockets for longer than overdueTime are not the backlog of one pause.
+	overdueTime = minGrowthWindowCount * windowMs * time.Millisecond
 )
 
 // Request describes a request that the node has just read.
 type Request struct {
 	Client *Client
 	Shard  uint32
-	// TransitDelay is the time that it has waited in the network and in sockets.
+	// TransitDelay is the time that it has waited in sockets, because the node was too busy to read it.
 	TransitDelay time.Duration
 	// Timeout includes TransitDelay. It is 0 if the caller waits indefinitely.
 	Timeout time.Duration
@@ -54,10 +60,12 @@ type shardLoad struct {
 
 // interval has the sums since the last update.
 type interval struct {
-	readCount, admittedCount, shedCount int
+	readCount, refusedCount, shedCount int
+	// lateCount counts the requests that have spent a quarter of their timeout in sockets.
+	lateCount int
 	// finishedCount includes servedCount and redirectedCount.
 	finishedCount, servedCount, redirectedCount int
-	transitDelay, latency                       time.Duration
+	duration, transitDelay, latency             time.Duration
 }
 
 // Controller admits a node's reads, or its writes, from all clients and for all shards. See journal/node-admission.md.
@@ -72,7 +80,7 @@ type interval struct {
 //   - A refusal precedes the request's first attempt, so it is definite.
 //   - Each admitted request ends with one FinishRequest.
 //   - sharedCount is the sum of getSharedCount over all shards, so hot and stalled shards cause no refusal for others.
-//   - Without a growing backlog or an overload nothing is refused. fairShare sheds only after refusals.
+//   - Without a growing backlog or an overload nothing is refused. Clients shed only then, or after timeouts.
 //
 // The zero value is usable, and is safe for concurrent use. All times are of one monotonic clock.
 type Controller struct {
@@ -86,6 +94,10 @@ type Controller struct {
 	shardCap  int
 	updatedAt time.Duration
 	current   interval
+	// recent has the latest ended intervals, the newest first.
+	recent [transitUpdateCount]interval
+	// overdueSince and overdueAt are the first and the latest time of a series of RecordOverdue.
+	overdueSince, overdueAt time.Duration
 	// unreadCount estimates the requests in sockets. meanLatency is that of the latest results, from their admission.
 	unreadCount int
 	meanLatency time.Duration
@@ -104,21 +116,42 @@ func (c *Controller) RecordShed(client *Client, count uint32, now time.Duration)
 	c.share.recordDemand(client, shedCount, now)
 }
 
+// RecordOverdue counts a request whose timeout has passed before it was read. If that goes on, its client is asked to shed.
+// Other clients are not, because the delay may be in the network.
+func (c *Controller) RecordOverdue(request Request, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordArrival(request, now)
+	if c.overdueAt == 0 || now-c.overdueAt > overdueTime {
+		c.overdueSince = now
+	}
+	if c.overdueAt = now; now-c.overdueSince > overdueTime {
+		request.Client.advertisePermille(overduePermille, now)
+	}
+}
+
+func (c *Controller) recordArrival(request Request, now time.Duration) (isLight bool) {
+	c.updateLimits(now)
+	c.current.readCount++
+	c.current.transitDelay += min(request.TransitDelay, maxTransitDelay)
+	if request.Timeout != 0 && request.TransitDelay > request.Timeout/4 {
+		c.current.lateCount++
+	}
+	if c.limiter.HasBacklog() {
+		c.limiter.RecordTimeout(uint32(min(request.Timeout.Milliseconds(), math.MaxUint32)))
+	}
+	return c.share.recordDemand(request.Client, 1, now)
+}
+
 // AdmitRequest reports whether the request may start.
 func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitted bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.updateLimits(now)
-	c.current.readCount++
-	c.current.transitDelay += min(request.TransitDelay, maxTransitDelay)
-	isLight := c.share.recordDemand(request.Client, 1, now)
-	if c.limiter.HasBacklog() {
-		c.limiter.RecordTimeout(uint32(min(request.Timeout.Milliseconds(), math.MaxUint32)))
-	}
+	isLight := c.recordArrival(request, now)
 	if !IsWithinLimit(c.sharedCount+1, c.getLimit(request, isLight)) || c.wouldMissDeadline(request) {
+		c.current.refusedCount++
 		return false
 	}
-	c.current.admittedCount++
 	if missingCount := int(request.Shard) + 1 - len(c.shards); missingCount > 0 {
 		c.shards = append(c.shards, make([]shardLoad, missingCount)...)
 	}
@@ -135,7 +168,7 @@ func (c *Controller) getLimit(request Request, isLight bool) int {
 	case isLight:
 		return limit * lightLimitPercent / 100
 	}
-	delay := min(max(request.TransitDelay, queueDelay), lateLimitDivisor*queueDelay)
+	delay := min(max(request.TransitDelay, QueueDelay), lateLimitDivisor*QueueDelay)
 	return max(limit*heavyLimitPercent/100*queueDelayMs/int(delay.Milliseconds()), 2)
 }
 
@@ -202,12 +235,13 @@ func (c *Controller) updateLimits(now time.Duration) {
 		return
 	}
 	ended, previousUnreadCount := c.current, c.unreadCount
-	c.current, c.updatedAt, c.unreadCount = interval{}, now, int(ended.transitDelay/duration)
+	ended.duration, c.current, c.updatedAt = duration, interval{}, now
 	if c.requestCount == 0 && duration > overloadWindowCount*windowMs*time.Millisecond {
 		c.limiter.Restart(now.Milliseconds())
-		c.share, c.unreadCount, c.shardCap = fairShare{}, 0, 0
+		c.share, c.recent, c.unreadCount, c.shardCap = fairShare{}, [transitUpdateCount]interval{}, 0, 0
 		return
 	}
+	c.updateUnreadCount(ended)
 	if ended.servedCount > 0 {
 		c.meanLatency = ended.latency / time.Duration(ended.servedCount)
 	}
@@ -218,7 +252,23 @@ func (c *Controller) updateLimits(now time.Duration) {
 	for index := range c.shards {
 		c.sharedCount += c.getSharedCount(&c.shards[index])
 	}
-	c.share.updateShare(ended, duration, c.limiter.getBacklogRate()/2)
+	// A delay is that of a burst or a pause, unless there is overload, or it grows and soon causes timeouts.
+	var transitDelay time.Duration
+	if c.limiter.GetLimit() != 0 || c.share.maxDemand != 0 || ended.lateCount > ended.readCount/2 && c.limiter.getBacklogRate() != 0 {
+		transitDelay = ended.transitDelay / time.Duration(max(ended.readCount, 1))
+	}
+	c.share.updateShare(ended, transitDelay, c.limiter.getBacklogRate())
+}
+
+// updateUnreadCount applies Little's law to the sockets.
+func (c *Controller) updateUnreadCount(ended interval) {
+	copy(c.recent[1:], c.recent[:])
+	c.recent[0] = ended
+	var duration, transitDelay time.Duration
+	for _, past := range c.recent {
+		duration, transitDelay = duration+past.duration, transitDelay+past.transitDelay
+	}
+	c.unreadCount = int(transitDelay / duration)
 }
 
 // markStalledShards returns the number of requests in progress in the other shards.

@@ -9,6 +9,8 @@ import (
 const (
 	// MaxShedPermille leaves each client some requests, whose responses renew the ratio.
 	MaxShedPermille = 990
+	// overduePermille is asked of a client whose requests time out before they are read.
+	overduePermille = 900
 	// ShedLifetime is the time for which a ratio holds without renewal.
 	ShedLifetime = time.Second
 	// maxShedCount bounds the count that one batch can report.
@@ -19,11 +21,11 @@ const (
 	// node busy through their random variation, and lets the share grow when it has room.
 	surplusFactor = 1.15
 	// maxShareStep bounds the factor by which one update raises the share. minDemand keeps it above 0.
-	maxShareStep, minDemand = 2, 0.01
+	maxShareStep, minDemand = 2, 0.05
 	// rateSampleCount is about the number of updates that the moving averages cover.
-	rateSampleCount = 4
-	// Each update without a refusal raises the share by growthIncrement more than the previous one, so it triples in 500 ms.
-	growthIncrement = 0.02
+	rateSampleCount = 8
+	// Each update without a refusal raises the share by growthIncrement more than the previous one, so it triples in 750 ms.
+	growthIncrement = 0.01
 )
 
 // Client is one Controller's state for a stream, or for all unary callers together. The zero value is usable.
@@ -42,6 +44,12 @@ func (c *Client) GetShedPermille(now time.Duration) uint32 {
 		return 0
 	}
 	return uint32(uint16(advertised))
+}
+
+func (c *Client) advertisePermille(permille int64, now time.Duration) {
+	if advertised := now.Milliseconds()<<16 | permille; advertised != c.advertised.Load() {
+		c.advertised.Store(advertised)
+	}
 }
 
 // fairShare divides what the node admits among its clients by max-min fairness: each may send up to
@@ -66,16 +74,16 @@ func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (
 		ratio = min(s.maxDemand/client.demand, 1)
 	}
 	s.allowedCount, s.highestDemand = s.allowedCount+ratio*float64(count), max(s.highestDemand, client.demand)
-	if advertised := now.Milliseconds()<<16 | min(int64(1000*(1-ratio)), MaxShedPermille); advertised != client.advertised.Load() {
-		client.advertised.Store(advertised)
-	}
+	client.advertisePermille(min(int64(1000*(1-ratio)), MaxShedPermille), now)
 	return s.maxDemand != 0 && ratio == 1 && 2*client.demand <= s.maxDemand
 }
 
 // updateShare moves maxDemand to the value at which the clients send what the node finishes, plus the surplus. It uses
 // the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
-// minRate, per second, holds while refusals or a stall leave the node no time to finish requests.
-func (s *fairShare) updateShare(ended interval, duration time.Duration, minRate float64) {
+// Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. A transitDelay of
+// QueueDelay cancels the surplus, and a longer one lowers the value by up to half, so that the sockets drain.
+func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, backlogRate float64) {
+	duration := ended.duration
 	allowedRate, highestDemand := s.allowedCount/duration.Seconds(), s.highestDemand
 	s.allowedCount, s.highestDemand = 0, 0
 	s.finishedRate += (float64(ended.finishedCount)/duration.Seconds() - s.finishedRate) / rateSampleCount
@@ -83,17 +91,19 @@ func (s *fairShare) updateShare(ended interval, duration time.Duration, minRate 
 	if allowedRate == 0 {
 		return
 	}
-	hasRefusals := ended.admittedCount < ended.readCount
+	isCongested := ended.refusedCount > 0 || transitDelay > QueueDelay/4
 	if s.maxDemand == 0 || s.maxDemand > highestDemand {
-		if !hasRefusals {
+		if !isCongested {
 			s.maxDemand = 0
 			return
 		}
-		s.maxDemand = highestDemand
+		// The averages still include the time before the overload.
+		s.maxDemand, s.finishedRate, s.allowedRate = highestDemand, max(s.finishedRate, backlogRate), max(s.allowedRate, allowedRate)
 	}
-	rate := max(s.finishedRate, minRate)
-	step := (surplusFactor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
-	if hasRefusals {
+	rate := max(s.finishedRate, backlogRate/2)
+	factor := max(surplusFactor-(surplusFactor-1)*float64(transitDelay)/float64(QueueDelay), 0.5)
+	step := (factor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
+	if isCongested {
 		s.minGrowth = 0
 	} else {
 		// The node finishes only what the clients send, so that rate says nothing about its capacity.

@@ -65,6 +65,12 @@ type Loop struct {
 	busySince time.Duration
 	// hasBacklog is set if a socket has had backlogSize of input since the latest wait.
 	hasBacklog bool
+	// hasMoreEvents is set if the latest wait could not return all events.
+	hasMoreEvents bool
+	// drainedAt is the start of the latest cycle that has read all input, plus the wait that followed it. It is an offset from startTime.
+	drainedAt time.Duration
+	// isDrained is set if the latest cycle has read all input.
+	isDrained bool
 }
 
 // New returns a loop without sockets.
@@ -120,6 +126,7 @@ func (l *Loop) Poll(timeout time.Duration) {
 		timeout = l.beginWait(stateWaitsForPoller, timeout)
 		events := p.waitForEvents(timeout)
 		l.endWait(timeout)
+		l.hasMoreEvents = p.isFull(events)
 		p.dispatchEvents(events)
 	} else {
 		if timeout = l.beginWait(stateWaitsForChannel, timeout); timeout > 0 {
@@ -156,6 +163,9 @@ func (l *Loop) beginWait(state int32, timeout time.Duration) time.Duration {
 	if l.hasBacklog {
 		l.backlogTime.Add(int64(now - l.busySince))
 	}
+	if l.isDrained = !l.hasBacklog && !l.hasMoreEvents; l.isDrained {
+		l.drainedAt = l.busySince
+	}
 	l.busySince, l.hasBacklog = now, false
 	if l.waitState.Store(state); l.isWoken.Load() || l.hasNotified.Load() {
 		return 0
@@ -165,7 +175,11 @@ func (l *Loop) beginWait(state int32, timeout time.Duration) time.Duration {
 
 func (l *Loop) endWait(timeout time.Duration) {
 	if l.waitState.Store(stateRunning); timeout > 0 {
-		l.busySince = time.Since(l.startTime)
+		now := time.Since(l.startTime)
+		if l.isDrained {
+			l.drainedAt += now - l.busySince
+		}
+		l.busySince = now
 	}
 }
 

@@ -16,6 +16,7 @@ func (l *Loop) newDriver(s *Socket, connection net.Conn) (driver, error) {
 }
 
 func (*poller) waitForEvents(time.Duration) int { return 0 }
+func (*poller) isFull(int) bool                 { return false }
 func (*poller) dispatchEvents(int)              {}
 func (*poller) interrupt()                      {}
 func (*poller) close()                          {}

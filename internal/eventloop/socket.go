@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Handler is the protocol of one socket. Its methods run on the loop's goroutine, and must not block.
@@ -77,6 +78,9 @@ func (s *Socket) HasActivity() bool { return s.hasReceived.Load() || s.driver.ha
 // TakeActivity is HasActivity, and starts a new period. Bytes that a busy loop
 // has not read yet count, so that its delay does not look like the peer's silence.
 func (s *Socket) TakeActivity() bool { return s.hasReceived.Swap(false) || s.driver.hasUnreadInput() }
+
+// GetInputLag returns for how long the loop has been too busy to read all input of its sockets. Only the handler may call it.
+func (s *Socket) GetInputLag() time.Duration { return time.Since(s.loop.startTime) - s.loop.drainedAt }
 
 // Notify schedules a call of HandleNotification. Any goroutine may call it.
 func (s *Socket) Notify() {

@@ -50,7 +50,7 @@ func (l *link) adoptShedding(batch *onelogv1.ResponseBatch, now time.Duration) {
 
 // shedCall reports whether a new call must be refused, and counts it. It is false for a nil link.
 func (l *link) shedCall(isRead bool) (isShed bool) {
-	if !l.isUsable() {
+	if l == nil {
 		return false
 	}
 	s := l.getShedder(isRead)

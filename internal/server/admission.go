@@ -25,6 +25,8 @@ type caller struct {
 	unary *unaryCall
 	// flows is the client's state in the node's admission control.
 	flows *clientFlows
+	// getInputLag is nil unless an event loop reads the requests.
+	getInputLag func() time.Duration
 	// clientID is the last session ID, and boundClientID its form for the principal. Only admitRequest uses them.
 	clientID, boundClientID uint64
 }
@@ -37,6 +39,8 @@ type requestBatch struct {
 	view *clusterView
 	// sentAt is the server's uptime from which the timeouts count, and readAt that of the decoding.
 	sentAt, readAt time.Duration
+	// socketDelay is the part of the time between them that the node has caused.
+	socketDelay time.Duration
 	// deadline is 0, or the server's uptime at which a request without timeout_ms ends.
 	deadline time.Duration
 	// clientLoad is the number of the client's unanswered requests, with this batch.
@@ -51,7 +55,7 @@ type requestBatch struct {
 // startExchanges is the entry of the request path. Each of exchanges has its message, arrival and startTime.
 // calls is an empty buffer, which it returns for reuse.
 func (b *requestBatch) startExchanges(exchanges []exchange, calls []node.Call, now time.Duration) []node.Call {
-	b.readAt = now
+	b.readAt, b.socketDelay = now, b.getSocketDelay(now-b.sentAt)
 	for index := range exchanges {
 		e := &exchanges[index]
 		e.batch, e.account, e.clientLimit = b, b.connection.memory.Results, e.message.MaxResultSize
@@ -86,6 +90,7 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 	}
 	failure := e.checkTimeout(now)
 	if failure != nil {
+		e.recordOverdue()
 		return failure
 	}
 	slot, failure := request.Validate(e.message)

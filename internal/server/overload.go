@@ -15,25 +15,51 @@ func newBacklogRefusal(id uint64) *onelogv1.Response {
 	return request.NewRefusal(id, request.NewRefusalError(request.ReasonNodeBacklog, "requests arrive faster than the node finishes them"))
 }
 
-// enterController reports whether the first local attempt may start. Calls between shards, probes
-// and scans always may: the node has a budget for each of them.
-func (e *exchange) enterController() (isAdmitted bool) {
+// getSocketDelay returns the part of transitDelay that is a queue of this node. While the node reads promptly,
+// the cause is the network or the client's clock, and no refusal would shorten it.
+func (c *caller) getSocketDelay(transitDelay time.Duration) time.Duration {
+	if c.getInputLag == nil || transitDelay < time.Millisecond {
+		return 0
+	}
+	if lag := c.getInputLag(); lag < admission.QueueDelay {
+		return min(lag, transitDelay)
+	}
+	// This includes the wait at the sender behind a full socket, and shows whether the backlog of a pause is shrinking.
+	return transitDelay
+}
+
+// selectController returns nil for calls between shards, probes and scans. The node has a budget for each of them.
+func (e *exchange) selectController() (*admission.Controller, admission.Request) {
 	b := e.batch
 	if b.connection.class != request.ClassClient || e.isProbe || e.message.Scan != nil {
-		return true
+		return nil, admission.Request{}
 	}
-	controller, client := &b.server.writeController, &b.flows.writes
-	if request.IsRead(e.message) {
-		controller, client = &b.server.readController, &b.flows.reads
-	}
-	arrived := admission.Request{Client: client, Shard: e.shard, TransitDelay: b.readAt - b.sentAt}
+	arrived := admission.Request{Client: &b.flows.writes, Shard: e.shard, TransitDelay: b.socketDelay}
 	if deadline := e.getDeadline(); deadline != 0 {
-		arrived.Timeout = deadline - b.sentAt
+		arrived.Timeout = deadline - b.readAt + b.socketDelay
 	}
-	if isAdmitted = controller.AdmitRequest(arrived, b.readAt); isAdmitted {
-		e.controller = controller
+	if request.IsRead(e.message) {
+		arrived.Client = &b.flows.reads
+		return &b.server.readController, arrived
 	}
-	return isAdmitted
+	return &b.server.writeController, arrived
+}
+
+// enterController reports whether the first local attempt may start.
+func (e *exchange) enterController() (isAdmitted bool) {
+	controller, arrived := e.selectController()
+	if controller != nil && !controller.AdmitRequest(arrived, e.batch.readAt) {
+		return false
+	}
+	e.controller = controller
+	return true
+}
+
+// recordOverdue counts a request whose timeout has passed before it was read.
+func (e *exchange) recordOverdue() {
+	if controller, arrived := e.selectController(); controller != nil {
+		controller.RecordOverdue(arrived, e.batch.readAt)
+	}
 }
 
 // leaveController takes each reply, and ends the count of the first local attempt.

@@ -1,0 +1,153 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	modelShardCount = 100
+	// nodeUnitsPerMs is the CPU of the model's node. Reading a request costs 1 unit, and executing it 2 more.
+	nodeUnitsPerMs, executionUnits = 60, 2
+	nodeCapacityPerMs              = nodeUnitsPerMs / (1 + executionUnits)
+)
+
+type modelClient struct {
+	Client
+	permille, shedCount uint32
+	renewedAt           time.Duration
+}
+
+type nodeRequest struct {
+	client             *modelClient
+	shard, shedCount   uint32
+	sentAt, admittedAt time.Duration
+}
+
+// nodeModel is a node whose requests wait in sockets, because it executes each admitted one before it reads the next.
+type nodeModel struct {
+	Controller
+	random  *rand.Rand
+	clients []modelClient
+	now     time.Duration
+	timeout time.Duration
+	// commitDelay passes between an execution and its result.
+	commitDelay  time.Duration
+	speedPercent int
+	// The requests of the shards below stalledShardCount never finish.
+	stalledShardCount  uint32
+	unread, committing []nodeRequest
+	result             nodeResult
+}
+
+type nodeResult struct {
+	refusedCount, timeoutCount int
+	latencies                  []time.Duration
+}
+
+func newNodeModel(clientCount int) *nodeModel {
+	return &nodeModel{
+		random: rand.New(rand.NewPCG(1, 2)), clients: make([]modelClient, clientCount), now: time.Hour,
+		timeout: time.Second, commitDelay: 20 * time.Millisecond, speedPercent: 100,
+	}
+}
+
+func (m *nodeModel) sendRequest() {
+	client := &m.clients[m.random.IntN(len(m.clients))]
+	if m.now-client.renewedAt < ShedLifetime && m.random.Uint32N(1000) < client.permille {
+		client.shedCount++
+		m.result.refusedCount++
+		return
+	}
+	m.unread = append(m.unread, nodeRequest{client: client, shard: m.random.Uint32N(modelShardCount), shedCount: client.shedCount, sentAt: m.now})
+	client.shedCount = 0
+}
+
+func (m *nodeModel) sendResponse(client *modelClient) {
+	client.permille, client.renewedAt = client.GetShedPermille(m.now), m.now
+}
+
+// readRequest returns its cost.
+func (m *nodeModel) readRequest(read nodeRequest) (units int) {
+	m.RecordShed(&read.client.Client, read.shedCount, m.now)
+	request := Request{Client: &read.client.Client, Shard: read.shard, TransitDelay: m.now - read.sentAt, Timeout: m.timeout}
+	switch {
+	case request.TransitDelay > m.timeout:
+		m.RecordOverdue(request, m.now)
+		m.result.timeoutCount++
+	case !m.AdmitRequest(request, m.now):
+		m.result.refusedCount++
+	default:
+		if read.admittedAt = m.now; read.shard >= m.stalledShardCount {
+			m.committing = append(m.committing, read)
+		}
+		return 1 + executionUnits
+	}
+	m.sendResponse(read.client)
+	return 1
+}
+
+func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
+	m.result = nodeResult{}
+	for range durationMs {
+		m.now += time.Millisecond
+		for range nodeCapacityPerMs * loadPercent / 100 {
+			m.sendRequest()
+		}
+		for units := nodeUnitsPerMs * m.speedPercent / 100; units > 0 && len(m.unread) > 0; m.unread = m.unread[1:] {
+			units -= m.readRequest(m.unread[0])
+		}
+		for ; m.speedPercent > 0 && len(m.committing) > 0 && m.now-m.committing[0].admittedAt >= m.commitDelay; m.committing = m.committing[1:] {
+			finished := m.committing[0]
+			m.FinishRequest(finished.shard, ResultServed, finished.admittedAt, m.now)
+			m.sendResponse(finished.client)
+			m.result.latencies = append(m.result.latencies, m.now-finished.sentAt)
+		}
+	}
+	slices.Sort(m.result.latencies)
+	return m.result
+}
+
+func TestController_DrainsAnOverloadThatWaitsInSockets(t *testing.T) {
+	for _, clientCount := range []int{1, 60, 2000} {
+		for _, loadPercent := range []int{150, 300, 1000} {
+			m := newNodeModel(clientCount)
+			m.runFor(3000, 50)
+			m.runFor(6000, loadPercent)
+			during := m.runFor(4000, loadPercent)
+			t.Log(clientCount, loadPercent, during.timeoutCount, len(during.latencies)*100/(4000*nodeCapacityPerMs), during.latencies[len(during.latencies)*99/100])
+			require.Zero(t, during.timeoutCount, "%d clients, %d%% load", clientCount, loadPercent)
+			require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*9/10, "%d clients, %d%% load", clientCount, loadPercent)
+			require.Less(t, during.latencies[len(during.latencies)*99/100], 100*time.Millisecond, "%d clients, %d%% load", clientCount, loadPercent)
+			m.runFor(2000, 50)
+			require.Zero(t, m.runFor(1000, 50).refusedCount, "%d clients, %d%% load", clientCount, loadPercent)
+		}
+	}
+}
+
+func TestController_RefusesNothingAfterAPauseOrABurst(t *testing.T) {
+	for _, pauseMs := range []int{100, 250, 400, 900, 2000, 6000} {
+		m := newNodeModel(60)
+		m.timeout = 30 * time.Second
+		m.runFor(3000, 50)
+		m.speedPercent = 0
+		m.runFor(pauseMs, 50)
+		m.speedPercent = 100
+		require.Zero(t, m.runFor(10_000, 50).refusedCount, "pause of %d ms", pauseMs)
+	}
+	m := newNodeModel(60)
+	m.timeout = 30 * time.Second
+	m.runFor(3000, 50)
+	require.Zero(t, m.runFor(1, 40_000).refusedCount+m.runFor(3000, 50).refusedCount, "a burst of 400 ms of work")
+}
+
+func TestController_RefusesNothingBecauseOfStalledShards(t *testing.T) {
+	m := newNodeModel(60)
+	m.runFor(3000, 50)
+	m.stalledShardCount = modelShardCount / 2
+	require.Zero(t, m.runFor(10_000, 50).refusedCount)
+}

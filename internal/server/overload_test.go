@@ -1,0 +1,196 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/node"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/servertest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// The mock node finishes capacityPerMs writes per millisecond, in order, whichever shards they are for.
+	capacityPerMs      = 2
+	overloadShardCount = 167
+	overloadTimeout    = time.Second
+)
+
+// sendFunc starts a write, and calls done with its outcome.
+type sendFunc func(ctx context.Context, key string, done func(onelogv1.Outcome))
+
+// loadResult is complete once pending has ended.
+type loadResult struct {
+	pending                    sync.WaitGroup
+	mutex                      sync.Mutex
+	latencies                  []time.Duration
+	refusedCount, unknownCount int
+}
+
+func runOverloadTest(t *testing.T, test func(*testing.T, *servertest.Cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := servertest.StartClusterWithBudget(t, node.DefaultMemoryBudget)
+		topology := c.Topology.Load().CloneVT()
+		topology.Shards = slices.Repeat(topology.Shards[:1], overloadShardCount+1)
+		c.Topology.Store(topology)
+		var mutex sync.Mutex
+		finishTime := time.Now()
+		c.SetHandler(func(a servertest.Attempt) {
+			if !a.IsWrite() {
+				servertest.NewLeaderHandler(1)(a)
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			finishTime = time.Now().Add(max(time.Until(finishTime), 0) + time.Millisecond/capacityPerMs)
+			time.AfterFunc(time.Until(finishTime), a.Apply)
+		})
+		test(t, c)
+	})
+}
+
+// newClientSender spreads the writes over clientCount Go clients.
+func newClientSender(c *servertest.Cluster, clientCount int) sendFunc {
+	clients := make([]*client.Client, clientCount)
+	for index := range clients {
+		clients[index] = c.NewClient(client.Config{})
+	}
+	return func(ctx context.Context, key string, done func(onelogv1.Outcome)) {
+		message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: []byte(key)}}}
+		clients[rand.N(clientCount)].Submit(ctx, message, func(response *onelogv1.Response) { done(response.Outcome) })
+	}
+}
+
+func newHTTPSender(t *testing.T, c *servertest.Cluster) sendFunc {
+	httpClient := c.NewHTTPClient()
+	transport := httpClient.Transport.(*http.Transport)
+	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost = false, 10_000
+	t.Cleanup(httpClient.CloseIdleConnections)
+	return func(ctx context.Context, key string, done func(onelogv1.Outcome)) {
+		message, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://node1/v1/kv/"+key, strings.NewReader("value"))
+		require.NoError(t, err)
+		go func() { done(fetchOutcome(httpClient, message)) }()
+	}
+}
+
+func fetchOutcome(httpClient *http.Client, message *http.Request) onelogv1.Outcome {
+	response, err := httpClient.Do(message)
+	if err != nil {
+		return request.Unknown
+	}
+	defer response.Body.Close()
+	_, _ = io.Copy(io.Discard, response.Body)
+	return map[int]onelogv1.Outcome{http.StatusOK: request.Applied, http.StatusTooManyRequests: request.NotApplied}[response.StatusCode]
+}
+
+// offerLoad sends countPerMs writes per millisecond, to random keys.
+func offerLoad(t *testing.T, send sendFunc, countPerMs int, duration time.Duration) *loadResult {
+	result := new(loadResult)
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+		t.Cleanup(cancel)
+		startTime := time.Now()
+		result.pending.Add(countPerMs)
+		for range countPerMs {
+			send(ctx, fmt.Sprint(rand.Uint32()), func(outcome onelogv1.Outcome) { result.addOutcome(outcome, time.Since(startTime)) })
+		}
+	}
+	return result
+}
+
+func (r *loadResult) addOutcome(outcome onelogv1.Outcome, latency time.Duration) {
+	defer r.pending.Done()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch outcome {
+	case request.Applied:
+		r.latencies = append(r.latencies, latency)
+	case request.NotApplied:
+		r.refusedCount++
+	default:
+		r.unknownCount++
+	}
+}
+
+func (r *loadResult) getP99() time.Duration {
+	slices.Sort(r.latencies)
+	return r.latencies[len(r.latencies)*99/100]
+}
+
+// No flow of one client to one shard has enough requests for a limit of its own.
+func TestOverload_KeepsGoodputAndLatencyAtThreeTimesTheCapacity(t *testing.T) {
+	const measuredMs = 2000
+	for _, clientCount := range []int{0, 1, 60, 500} {
+		name := fmt.Sprint(clientCount, " clients")
+		if clientCount == 0 {
+			name = "HTTP"
+		}
+		t.Run(name, func(t *testing.T) {
+			runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+				send := newHTTPSender(t, c)
+				if clientCount > 0 {
+					send = newClientSender(c, clientCount)
+				}
+				refusals := &c.Nodes[1].RefusalCounts[request.ReasonNodeBacklog]
+				before := offerLoad(t, send, capacityPerMs/2, time.Second)
+				onset := offerLoad(t, send, 3*capacityPerMs, 2*time.Second)
+				refusals.Store(0)
+				during := offerLoad(t, send, 3*capacityPerMs, measuredMs*time.Millisecond)
+				nodeRefusalCount := int(refusals.Load())
+				recovery := offerLoad(t, send, capacityPerMs/2, 2*time.Second)
+				after := offerLoad(t, send, capacityPerMs/2, time.Second)
+				for _, result := range []*loadResult{before, onset, during, recovery, after} {
+					result.pending.Wait()
+					// The node does not know an HTTP caller's timeout, which the backlog of the onset exceeds.
+					if result != onset || clientCount > 0 {
+						require.Zero(t, result.unknownCount)
+					}
+				}
+				t.Logf("%d applied, p99 %v; %d of %d refusals by the node", len(during.latencies), during.getP99(), nodeRefusalCount, during.refusedCount)
+				require.Greater(t, len(during.latencies), capacityPerMs*measuredMs*9/10)
+				require.Less(t, during.getP99(), 100*time.Millisecond)
+				if clientCount > 0 {
+					require.Less(t, nodeRefusalCount, during.refusedCount/4, "the clients refuse most of the excess themselves")
+				}
+				require.Zero(t, before.refusedCount+after.refusedCount)
+				require.Less(t, after.getP99(), 10*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestOverload_RefusesOnlyTheFloodingCaller(t *testing.T) {
+	for _, isHTTP := range []bool{false, true} {
+		runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+			sendFlood, sendLight := newClientSender(c, 1), newClientSender(c, 50)
+			if isHTTP {
+				sendFlood = newHTTPSender(t, c)
+			}
+			var group sync.WaitGroup
+			var flood *loadResult
+			group.Go(func() { flood = offerLoad(t, sendFlood, 3*capacityPerMs, 4*time.Second) })
+			onset := offerLoad(t, sendLight, capacityPerMs/2, 2*time.Second)
+			light := offerLoad(t, sendLight, capacityPerMs/2, 2*time.Second)
+			group.Wait()
+			for _, result := range []*loadResult{flood, onset, light} {
+				result.pending.Wait()
+			}
+			require.Positive(t, flood.refusedCount)
+			require.Zero(t, light.refusedCount+light.unknownCount, "HTTP flood: %t", isHTTP)
+			require.Less(t, light.getP99(), 100*time.Millisecond)
+		})
+	}
+}
