@@ -11,15 +11,19 @@ const (
 	MaxShedPermille = 990
 	// overduePermille is asked of a client whose requests time out before they are read.
 	overduePermille = 900
-	// ShedLifetime is the time for which a ratio holds without renewal.
+	// ShedLifetime is the time for which a client without unanswered requests applies a ratio.
 	ShedLifetime = time.Second
+	// advertisedTime is the time after a request for which the node repeats its ratio. A busy loop can write that late.
+	advertisedTime = 3 * time.Second
 	// maxShedCount bounds the count that one batch can report.
 	maxShedCount = 1 << 20
 	// demandTime is the time constant with which a client's demand decays.
 	demandTime = 250 * time.Millisecond
 	// Clients are asked for surplusFactor times what the node finishes. The surplus keeps the
 	// node busy through their random variation, and lets the share grow when it has room.
-	surplusFactor = 1.15
+	surplusFactor = 1.1
+	// drainTime is the time in which the share is meant to empty the sockets. A shorter one would oscillate.
+	drainTime = 220 * time.Millisecond
 	// maxShareStep bounds the factor by which one update raises the share. minDemand keeps it above 0.
 	maxShareStep, minDemand = 2, 0.05
 	// rateSampleCount is about the number of updates that the moving averages cover.
@@ -40,7 +44,7 @@ type Client struct {
 // GetShedPermille returns the share of its new requests that the client should refuse itself.
 func (c *Client) GetShedPermille(now time.Duration) uint32 {
 	advertised := c.advertised.Load()
-	if now.Milliseconds()-advertised>>16 > ShedLifetime.Milliseconds() {
+	if now.Milliseconds()-advertised>>16 > advertisedTime.Milliseconds() {
 		return 0
 	}
 	return uint32(uint16(advertised))
@@ -80,8 +84,8 @@ func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (
 
 // updateShare moves maxDemand to the value at which the clients send what the node finishes, plus the surplus. It uses
 // the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
-// Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. A transitDelay of
-// QueueDelay cancels the surplus, and a longer one lowers the value by up to half, so that the sockets drain.
+// Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. transitDelay
+// lowers the value by up to half, so that the sockets drain.
 func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, backlogRate float64) {
 	duration := ended.duration
 	allowedRate, highestDemand := s.allowedCount/duration.Seconds(), s.highestDemand
@@ -91,7 +95,9 @@ func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, back
 	if allowedRate == 0 {
 		return
 	}
-	isCongested := ended.refusedCount > 0 || transitDelay > QueueDelay/4
+	// Refusals beside prompt results show only that the limit has followed a low rate.
+	hasQueue := ended.latency >= time.Duration(ended.servedCount)*QueueDelay/4
+	isCongested := ended.refusedCount > 0 && hasQueue || transitDelay > QueueDelay/4
 	if s.maxDemand == 0 || s.maxDemand > highestDemand {
 		if !isCongested {
 			s.maxDemand = 0
@@ -101,7 +107,7 @@ func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, back
 		s.maxDemand, s.finishedRate, s.allowedRate = highestDemand, max(s.finishedRate, backlogRate), max(s.allowedRate, allowedRate)
 	}
 	rate := max(s.finishedRate, backlogRate/2)
-	factor := max(surplusFactor-(surplusFactor-1)*float64(transitDelay)/float64(QueueDelay), 0.5)
+	factor := max(surplusFactor-float64(transitDelay)/float64(drainTime), 0.5)
 	step := (factor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
 	if isCongested {
 		s.minGrowth = 0

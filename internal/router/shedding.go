@@ -18,7 +18,7 @@ const shedBatchInterval = 10 * time.Millisecond
 
 // shedder refuses the share of a link's new reads, or writes, that its node has asked for. It takes no lock.
 type shedder struct {
-	// permille holds until expiresAt.
+	// permille holds until expiresAt, and then for as long as the link has unanswered attempts.
 	permille  atomic.Uint32
 	expiresAt atomic.Int64
 	// unreportedCount counts the calls that were shed since the last batch.
@@ -55,7 +55,11 @@ func (l *link) shedCall(isRead bool) (isShed bool) {
 	}
 	s := l.getShedder(isRead)
 	permille := s.permille.Load()
-	if permille == 0 || rand.Uint32N(1000) >= permille || l.router.getNow() >= time.Duration(s.expiresAt.Load()) {
+	if permille == 0 || rand.Uint32N(1000) >= permille {
+		return false
+	}
+	// A node that owes responses will renew the ratio, and needs it most when they are late.
+	if l.inFlight.count.Load() == 0 && l.router.getNow() >= time.Duration(s.expiresAt.Load()) {
 		return false
 	}
 	s.unreportedCount.Add(1)
