@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -23,10 +24,6 @@ const (
 	minGrowthWindowCount = 3
 	// stallUpdateCount updates without a result for a shard, but with results for others, mark that shard as stalled.
 	stallUpdateCount = 4
-	// transitUpdateCount intervals smooth the estimate of unread requests, because a loop alternates between reading and writing.
-	transitUpdateCount = 4
-	// Requests that time out in sockets for longer than overdueTime are not the backlog of one pause.
-	overdueTime = minGrowthWindowCount * windowMs * time.Millisecond
 )
 
 // Request describes a request that the node has just read.
@@ -61,7 +58,7 @@ type shardLoad struct {
 // interval has the sums since the last update.
 type interval struct {
 	readCount, refusedCount, shedCount int
-	// lateCount counts the requests that have spent a quarter of their timeout in sockets.
+	// lateCount counts the requests whose expected latency exceeds a quarter of their timeout, or overloadTime.
 	lateCount int
 	// finishedCount includes servedCount and redirectedCount.
 	finishedCount, servedCount, redirectedCount int
@@ -71,8 +68,8 @@ type interval struct {
 // Controller admits a node's reads, or its writes, from all clients and for all shards. See journal/node-admission.md.
 //
 // No client or shard among thousands has enough requests to observe an overload, so the Controller applies a Limiter to
-// their sum. That sum includes the requests that clients have shed, and those still in sockets, which by Little's law
-// are the rate of reading times the transit delay. It refuses a request in two cases:
+// their sum. That sum includes the requests that clients have shed, and those still in sockets.
+// It refuses a request in two cases:
 //   - Under lasting overload, the requests in progress have reached the limit.
 //   - While a backlog grows, the request's expected latency exceeds half of its timeout.
 //
@@ -94,12 +91,10 @@ type Controller struct {
 	shardCap  int
 	updatedAt time.Duration
 	current   interval
-	// recent has the latest ended intervals, the newest first.
-	recent [transitUpdateCount]interval
+	sockets   socketQueue
 	// overdueSince and overdueAt are the first and the latest time of a series of RecordOverdue.
 	overdueSince, overdueAt time.Duration
-	// unreadCount estimates the requests in sockets. meanLatency is that of the latest results, from their admission.
-	unreadCount int
+	// meanLatency is that of the latest results, from their admission.
 	meanLatency time.Duration
 }
 
@@ -122,10 +117,10 @@ func (c *Controller) RecordOverdue(request Request, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordArrival(request, now)
-	if c.overdueAt == 0 || now-c.overdueAt > overdueTime {
+	if c.overdueAt == 0 || now-c.overdueAt > minGrowthTime {
 		c.overdueSince = now
 	}
-	if c.overdueAt = now; now-c.overdueSince > overdueTime {
+	if c.overdueAt = now; now-c.overdueSince > minGrowthTime {
 		request.Client.advertisePermille(overduePermille, now)
 	}
 }
@@ -134,7 +129,7 @@ func (c *Controller) recordArrival(request Request, now time.Duration) (isLight 
 	c.updateLimits(now)
 	c.current.readCount++
 	c.current.transitDelay += min(request.TransitDelay, maxTransitDelay)
-	if request.Timeout != 0 && request.TransitDelay > request.Timeout/4 {
+	if request.TransitDelay+c.meanLatency > min(cmp.Or(request.Timeout/4, overloadTime), overloadTime) {
 		c.current.lateCount++
 	}
 	if c.limiter.HasBacklog() {
@@ -176,11 +171,14 @@ func (c *Controller) getLimit(request Request, isLight bool) int {
 // moment, so without a surge of arrivals it expects at most the latency of the latest results.
 func (c *Controller) wouldMissDeadline(request Request) bool {
 	rate := c.limiter.getBacklogRate()
+	if c.sockets.isOverloaded {
+		rate = cmp.Or(rate, c.share.finishedRate)
+	}
 	if rate == 0 || request.Timeout == 0 || c.sharedCount < minBacklogCount {
 		return false
 	}
 	latency := time.Duration(float64(c.sharedCount) / rate * float64(time.Second))
-	if !c.limiter.growth.isSurgeOver(c.limiter.usual) {
+	if !c.sockets.isOverloaded && !c.limiter.growth.isSurgeOver(c.limiter.usual) {
 		latency = min(latency, c.meanLatency)
 	}
 	return request.TransitDelay+latency > request.Timeout/2
@@ -234,41 +232,30 @@ func (c *Controller) updateLimits(now time.Duration) {
 	if duration < updateInterval {
 		return
 	}
-	ended, previousUnreadCount := c.current, c.unreadCount
+	ended, previousUnreadCount := c.current, c.sockets.unreadCount
 	ended.duration, c.current, c.updatedAt = duration, interval{}, now
-	if c.requestCount == 0 && duration > overloadWindowCount*windowMs*time.Millisecond {
+	if c.requestCount == 0 && duration > overloadTime {
 		c.limiter.Restart(now.Milliseconds())
-		c.share, c.recent, c.unreadCount, c.shardCap = fairShare{}, [transitUpdateCount]interval{}, 0, 0
+		c.share, c.sockets, c.shardCap = fairShare{}, socketQueue{}, 0
 		return
 	}
-	c.updateUnreadCount(ended)
+	c.sockets.addInterval(ended)
 	if ended.servedCount > 0 {
 		c.meanLatency = ended.latency / time.Duration(ended.servedCount)
 	}
-	c.limiter.RecordArrivals(max(ended.readCount+ended.shedCount-ended.redirectedCount+c.unreadCount-previousUnreadCount, 0))
-	c.limiter.UpdateLimit(now.Milliseconds(), c.markStalledShards(ended.servedCount > 0)+c.unreadCount)
+	c.limiter.RecordArrivals(max(ended.readCount+ended.shedCount-ended.redirectedCount+c.sockets.unreadCount-previousUnreadCount, 0))
+	c.limiter.UpdateLimit(now.Milliseconds(), c.markStalledShards(ended.servedCount > 0)+c.sockets.unreadCount)
 	c.shardCap = (c.limiter.GetLimit()*heavyLimitPercent/100 + hotShardDivisor - 1) / hotShardDivisor
 	c.sharedCount = 0
 	for index := range c.shards {
 		c.sharedCount += c.getSharedCount(&c.shards[index])
 	}
-	// A delay is that of a burst or a pause, unless there is overload, or it grows and soon causes timeouts.
+	// Without overload, a delay is that of a burst or a pause.
 	var transitDelay time.Duration
-	if c.limiter.GetLimit() != 0 || c.share.maxDemand != 0 || ended.lateCount > ended.readCount/2 && c.limiter.getBacklogRate() != 0 {
-		transitDelay = ended.transitDelay / time.Duration(max(ended.readCount, 1))
+	if c.limiter.GetLimit() != 0 || c.sockets.isOverloaded || c.share.maxDemand != 0 {
+		transitDelay = ended.getMeanTransitDelay()
 	}
 	c.share.updateShare(ended, transitDelay, c.limiter.getBacklogRate())
-}
-
-// updateUnreadCount applies Little's law to the sockets.
-func (c *Controller) updateUnreadCount(ended interval) {
-	copy(c.recent[1:], c.recent[:])
-	c.recent[0] = ended
-	var duration, transitDelay time.Duration
-	for _, past := range c.recent {
-		duration, transitDelay = duration+past.duration, transitDelay+past.transitDelay
-	}
-	c.unreadCount = int(transitDelay / duration)
 }
 
 // markStalledShards returns the number of requests in progress in the other shards.

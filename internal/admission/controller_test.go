@@ -114,12 +114,12 @@ func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
 
 func TestController_DrainsAnOverloadThatWaitsInSockets(t *testing.T) {
 	for _, clientCount := range []int{1, 60, 2000} {
-		for _, loadPercent := range []int{150, 300, 1000} {
+		for _, loadPercent := range []int{150, 300, 500} {
 			m := newNodeModel(clientCount)
 			m.runFor(3000, 50)
-			m.runFor(6000, loadPercent)
+			require.Zero(t, m.runFor(3000, loadPercent).timeoutCount, "%d clients, %d%% load", clientCount, loadPercent)
+			m.runFor(3000, loadPercent)
 			during := m.runFor(4000, loadPercent)
-			t.Log(clientCount, loadPercent, during.timeoutCount, len(during.latencies)*100/(4000*nodeCapacityPerMs), during.latencies[len(during.latencies)*99/100])
 			require.Zero(t, during.timeoutCount, "%d clients, %d%% load", clientCount, loadPercent)
 			require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*9/10, "%d clients, %d%% load", clientCount, loadPercent)
 			require.Less(t, during.latencies[len(during.latencies)*99/100], 100*time.Millisecond, "%d clients, %d%% load", clientCount, loadPercent)

@@ -79,6 +79,7 @@ type link struct {
 	inFlight flightTable
 
 	readShedder, writeShedder shedder
+	shedExpiresAt             atomic.Int64
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {

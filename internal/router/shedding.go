@@ -18,22 +18,14 @@ const shedBatchInterval = 10 * time.Millisecond
 
 // shedder refuses the share of a link's new reads, or writes, that its node has asked for. It takes no lock.
 type shedder struct {
-	// permille holds until expiresAt, and then for as long as the link has unanswered attempts.
-	permille  atomic.Uint32
-	expiresAt atomic.Int64
+	// permille holds until link.shedExpiresAt, and then for as long as the link has unanswered attempts.
+	permille atomic.Uint32
 	// unreportedCount counts the calls that were shed since the last batch.
 	unreportedCount atomic.Uint32
 }
 
 func newShedError() *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonClientBacklog, "the node is overloaded, and has asked this client to send fewer requests")
-}
-
-func (s *shedder) setPermille(permille uint32, now time.Duration) {
-	if permille != 0 || s.permille.Load() != 0 {
-		s.expiresAt.Store(int64(now + admission.ShedLifetime))
-		s.permille.Store(min(permille, admission.MaxShedPermille))
-	}
 }
 
 func (l *link) getShedder(isRead bool) *shedder {
@@ -43,9 +35,13 @@ func (l *link) getShedder(isRead bool) *shedder {
 	return &l.writeShedder
 }
 
-func (l *link) adoptShedding(batch *onelogv1.ResponseBatch, now time.Duration) {
-	l.readShedder.setPermille(batch.ShedReadPermille, now)
-	l.writeShedder.setPermille(batch.ShedWritePermille, now)
+func (l *link) adoptShedding(batch *onelogv1.ResponseBatch) {
+	if batch.ShedReadPermille|batch.ShedWritePermille|l.readShedder.permille.Load()|l.writeShedder.permille.Load() == 0 {
+		return
+	}
+	l.shedExpiresAt.Store(int64(l.router.getNow() + admission.ShedLifetime))
+	l.readShedder.permille.Store(min(batch.ShedReadPermille, admission.MaxShedPermille))
+	l.writeShedder.permille.Store(min(batch.ShedWritePermille, admission.MaxShedPermille))
 }
 
 // shedCall reports whether a new call must be refused, and counts it. It is false for a nil link.
@@ -59,7 +55,7 @@ func (l *link) shedCall(isRead bool) (isShed bool) {
 		return false
 	}
 	// A node that owes responses will renew the ratio, and needs it most when they are late.
-	if l.inFlight.count.Load() == 0 && l.router.getNow() >= time.Duration(s.expiresAt.Load()) {
+	if l.inFlight.count.Load() == 0 && l.router.getNow() >= time.Duration(l.shedExpiresAt.Load()) {
 		return false
 	}
 	s.unreportedCount.Add(1)

@@ -79,6 +79,7 @@ func (l *link) runStream() error {
 		if batch.NodeId != 0 && batch.NodeId != l.nodeID {
 			return fmt.Errorf("the address leads to node %d", batch.NodeId)
 		}
+		l.adoptShedding(batch)
 		answered = l.receiveBatch(batch, answered[:0], isFirst)
 		l.adoptPushedLeaders(batch.Leaders)
 		if isFirst {
@@ -97,7 +98,6 @@ func (l *link) runStream() error {
 func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, isFirst bool) []attempt {
 	now := l.router.getNow()
 	answered = l.inFlight.takeAnswered(batch.Responses, answered)
-	l.adoptShedding(batch, now)
 
 	l.mutex.Lock()
 	l.receivedAt.Store(int64(now))
