@@ -255,7 +255,7 @@ func (c *Controller) updateLimits(now time.Duration) {
 	if c.limiter.GetLimit() != 0 || c.sockets.isOverloaded || c.share.maxDemand != 0 {
 		transitDelay = ended.getMeanTransitDelay()
 	}
-	c.share.updateShare(ended, transitDelay, c.limiter.getBacklogRate())
+	c.share.updateShare(ended, transitDelay, c.limiter.getBacklogRate(), c.sockets.isOverloaded)
 }
 
 // markStalledShards returns the number of requests in progress in the other shards.

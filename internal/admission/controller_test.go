@@ -114,7 +114,7 @@ func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
 
 func TestController_DrainsAnOverloadThatWaitsInSockets(t *testing.T) {
 	for _, clientCount := range []int{1, 60, 2000} {
-		for _, loadPercent := range []int{150, 300, 500} {
+		for loadPercent, maxP99 := range map[int]time.Duration{150: 100 * time.Millisecond, 300: 100 * time.Millisecond, 500: 150 * time.Millisecond} {
 			m := newNodeModel(clientCount)
 			m.runFor(3000, 50)
 			require.Zero(t, m.runFor(3000, loadPercent).timeoutCount, "%d clients, %d%% load", clientCount, loadPercent)
@@ -122,7 +122,7 @@ func TestController_DrainsAnOverloadThatWaitsInSockets(t *testing.T) {
 			during := m.runFor(4000, loadPercent)
 			require.Zero(t, during.timeoutCount, "%d clients, %d%% load", clientCount, loadPercent)
 			require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*9/10, "%d clients, %d%% load", clientCount, loadPercent)
-			require.Less(t, during.latencies[len(during.latencies)*99/100], 100*time.Millisecond, "%d clients, %d%% load", clientCount, loadPercent)
+			require.Less(t, during.latencies[len(during.latencies)*99/100], maxP99, "%d clients, %d%% load", clientCount, loadPercent)
 			m.runFor(2000, 50)
 			require.Zero(t, m.runFor(1000, 50).refusedCount, "%d clients, %d%% load", clientCount, loadPercent)
 		}

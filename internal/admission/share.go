@@ -24,8 +24,9 @@ const (
 	surplusFactor = 1.1
 	// drainTime is the time in which the share is meant to empty the sockets. A shorter one would oscillate.
 	drainTime = 220 * time.Millisecond
-	// maxShareStep bounds the factor by which one update raises the share. minDemand keeps it above 0.
-	maxShareStep, minDemand = 2, 0.05
+	// maxShareStep bounds the factor by which one update raises the share, and is that by which it falls while the sockets are overloaded.
+	// minDemand keeps it above 0.
+	maxShareStep, minDemand = 2, 0.1
 	// rateSampleCount is about the number of updates that the moving averages cover.
 	rateSampleCount = 8
 	// Each update without a refusal raises the share by growthIncrement more than the previous one, so it triples in 750 ms.
@@ -86,7 +87,7 @@ func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (
 // the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
 // Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. transitDelay
 // lowers the value by up to half, so that the sockets drain.
-func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, backlogRate float64) {
+func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, backlogRate float64, hasSocketOverload bool) {
 	duration := ended.duration
 	allowedRate, highestDemand := s.allowedCount/duration.Seconds(), s.highestDemand
 	s.allowedCount, s.highestDemand = 0, 0
@@ -109,6 +110,10 @@ func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, back
 	rate := max(s.finishedRate, backlogRate/2)
 	factor := max(surplusFactor-float64(transitDelay)/float64(drainTime), 0.5)
 	step := (factor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
+	if hasSocketOverload {
+		// Most of the demand is unread, and so missing from allowedRate.
+		step = min(step, 1.0/maxShareStep)
+	}
 	if isCongested {
 		s.minGrowth = 0
 	} else {
