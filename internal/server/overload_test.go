@@ -194,3 +194,23 @@ func TestOverload_RefusesOnlyTheFloodingCaller(t *testing.T) {
 		})
 	}
 }
+
+// The delay looks like 2 s of requests in the sockets, but the node reads promptly.
+func TestOverload_IsNotInferredFromASlowerNetwork(t *testing.T) {
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		sendWithTimeout := newClientSender(c, 5)
+		send := func(_ context.Context, key string, done func(onelogv1.Outcome)) {
+			sendWithTimeout(t.Context(), key, done)
+		}
+		offerLoad(t, send, capacityPerMs/2, time.Second).pending.Wait()
+		var results []*loadResult
+		for latency := 50 * time.Millisecond; latency <= 2*time.Second; latency += 50 * time.Millisecond {
+			c.Fabric.SetLatency(latency, latency)
+			results = append(results, offerLoad(t, send, capacityPerMs/2, 200*time.Millisecond))
+		}
+		for _, result := range append(results, offerLoad(t, send, capacityPerMs/2, 5*time.Second)) {
+			result.pending.Wait()
+			require.Zero(t, result.refusedCount+result.unknownCount)
+		}
+	})
+}
