@@ -114,6 +114,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | Area | Entry | Status |
 |---|---|---|
 | retries | [A repeat that the network holds beyond its retention ends as unknown](repeat-dated-on-arrival.md) | current |
+| testing | [A check of the fixes for recovery, clocks, identity and the upgrade](check-of-the-loss-fixes.md) | current |
 | testing | [Checking the promises on real processes, and checking the checks](fault-checks.md) | current |
 | testing | [Independent check on separate machines](independent-check.md) | current |
 | testing | [Tests that failed without a defect](intermittent-tests.md) | current |
