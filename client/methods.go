@@ -47,7 +47,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (Record
 	return record, err
 }
 
-// Put sets key and returns its new version. It takes WithTTL and one condition.
+// Put sets key and returns its new version. It takes WithTTL, OnExpiry and one condition.
 func (c *Client) Put(ctx context.Context, key string, value []byte, options ...Option) (version uint64, err error) {
 	record, err := c.executeOperation(ctx, Put(key, value, options...))
 	return record.Version, err
@@ -116,12 +116,10 @@ func (c *Client) executeOperation(ctx context.Context, operation Operation) (Rec
 // Transact applies all operations or none, and returns one record for each. Their
 // keys must share a partition key. Later operations see earlier ones.
 func (c *Client) Transact(ctx context.Context, operations []Operation, options ...Option) ([]Record, error) {
-	message := &onelogv1.Request{Operations: make([]*onelogv1.Operation, len(operations))}
+	message := &onelogv1.Request{}
 	failure := applyOptions(options, message, nil)
-	for index := 0; index < len(operations) && failure == nil; index++ {
-		operation := operations[index]
-		message.Operations[index] = &onelogv1.Operation{Type: operation.kind, Key: []byte(operation.key), Value: operation.value, Delta: operation.delta}
-		failure = applyOptions(operation.options, message, message.Operations[index])
+	if failure == nil {
+		failure = addOperations(message, operations)
 	}
 	response, err := c.executeRequest(ctx, message, failure)
 	if conditionError, ok := errors.AsType[*ConditionError](err); ok {

@@ -22,7 +22,7 @@ func Get(key string) Operation {
 	return Operation{kind: request.Get, key: key}
 }
 
-// Put returns an operation that sets key. It takes WithTTL and one condition.
+// Put returns an operation that sets key. It takes WithTTL, OnExpiry and one condition.
 func Put(key string, value []byte, options ...Option) Operation {
 	return Operation{kind: request.Put, key: key, value: value, options: options}
 }
@@ -86,6 +86,33 @@ func WithTTL(ttl time.Duration) Option {
 	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
 		return setDuration("ttl", &operation.TtlMs, ttl)
 	}}
+}
+
+// OnExpiry makes a put with WithTTL run operations exactly once, together with the removal of its record at
+// its expiry. They are up to 16 unconditional increments, appends, puts and deletes on the record's
+// partition key. Replacing or deleting the record cancels them.
+func OnExpiry(operations ...Operation) Option {
+	return Option{modifyOperation: func(put *onelogv1.Operation) *onelogv1.Error {
+		nested := &onelogv1.Request{}
+		failure := addOperations(nested, operations)
+		if failure != nil {
+			return failure
+		} else if nested.Idempotency != nil || nested.Consistency != Linearizable {
+			return request.NewInvalidError("an operation of OnExpiry takes no option of a request")
+		}
+		return request.SetOnExpiry(put, nested.Operations)
+	}}
+}
+
+// addOperations sets the operations of message, and applies their options.
+func addOperations(message *onelogv1.Request, operations []Operation) (failure *onelogv1.Error) {
+	message.Operations = make([]*onelogv1.Operation, len(operations))
+	for index := 0; index < len(operations) && failure == nil; index++ {
+		operation := operations[index]
+		message.Operations[index] = &onelogv1.Operation{Type: operation.kind, Key: []byte(operation.key), Value: operation.value, Delta: operation.delta}
+		failure = applyOptions(operation.options, message, message.Operations[index])
+	}
+	return failure
 }
 
 func setDuration(name string, fieldMs *uint64, duration time.Duration) *onelogv1.Error {

@@ -117,6 +117,20 @@ func TestPayment_IsSettledAfterRefusedAttempts(t *testing.T) {
 	}
 }
 
+func TestHold_IsCapturedVoidedOrRefundedOnce(t *testing.T) {
+	b, hold := startBank(t), buildExample(t, "hold")
+	for range 2 {
+		b.requireOutput("authorized: balance 70", hold, "authorize alice p1 30 1h")
+		b.requireOutput("authorized: balance 50", hold, "authorize alice p2 20 1h")
+		b.requireOutput("captured 25", hold, "capture alice p1 25")
+		b.requireOutput("captured 0", hold, "void alice p2")
+	}
+	b.requireError("the hold is captured 0", hold, "capture alice p2 20")
+	b.requireOutput("authorized: balance 65", hold, "authorize alice p3 10 1ms")
+	devtest.WaitUntil(t, "the hold is refunded", func() bool { return b.RequireSuccess("get", "{acct:alice}/balance") == "75" })
+	b.requireError("the hold is expired", hold, "capture alice p3 10")
+}
+
 func TestStatement_ListsEachPostOnceAndNewestFirst(t *testing.T) {
 	b, statement := startBank(t), buildExample(t, "statement")
 	for index := 1; index <= 4; index++ {

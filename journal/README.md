@@ -8,6 +8,8 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 
 | Area | Entry | Status |
 |---|---|---|
+| api | [Operations at expiry](operations-at-expiry.md) | current |
+| api | [Appends, reverse scans, checks and resolve](statements.md) | current |
 | architecture | [Where the applied index lives](applied-index.md) | current |
 | architecture | [The log holds effects, not commands](effects-not-commands.md) | current |
 | architecture | [Prior art: what OneLog takes and rejects](prior-art.md) | current |

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -20,8 +21,16 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return d.executeWrite(&onelogv1.Operation{Type: request.Put, Key: []byte(arguments[0]), Value: value}, formatVersion)
+		operation := &onelogv1.Operation{Type: request.Put, Key: []byte(arguments[0]), Value: value}
+		if document, found := d.lookupText("on-expiry"); found {
+			failure := jsonapi.DecodeOnExpiry(operation, []byte(document))
+			if failure != nil {
+				return newRefusalError(failure)
+			}
+		}
+		return d.executeWrite(operation, formatVersion)
 	})
+	d.Flags().String("on-expiry", "", "`JSON` list of operations, as in txn, that run when the record expires; requires --ttl")
 	d.defineValueFlags()
 	d.defineConditionFlags()
 	d.defineIdentityFlags()

@@ -37,7 +37,7 @@ func (p payment) encodeState(state string) []byte {
 
 // authorizePayment moves the amount from the balance to the held funds, and
 // returns the balance that this left. The record has no TTL, because its expiry
-// would not return the funds.
+// alone would not return the funds: see the example "hold".
 func authorizePayment(ctx context.Context, store *client.Client, p payment) (balance int64, err error) {
 	records, err := store.Transact(ctx, []client.Operation{
 		client.Put(p.getRecordKey(), p.encodeState("authorized"), client.IfAbsent()),

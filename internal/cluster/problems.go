@@ -30,6 +30,7 @@ func (s *Status) listProblems() []Problem {
 		describeReplicas(s.DisconnectedVoters, "voters have no contact with their leaders",
 			"These voters receive no entries. If that lasts, restore the links between the peer addresses of those nodes."),
 		describeShards(SeverityDegraded, getShardIDs(s.TimeAheadShards), "shard time is ahead of the clocks on %s"),
+		s.listBlockedExpiries(),
 		s.Repair.listProblems(),
 	)
 	if slices.Contains(s.LeaderlessShards, keyspace.MetadataShard) && len(s.LeaderlessShards) == 1 {
@@ -149,4 +150,18 @@ func (s *Status) listZoneProblems() []Problem {
 		problem.Details = append(problem.Details, fmt.Sprintf("The loss of %s stops %s", name, formatCount(stoppedCounts[zone], "shard")))
 	}
 	return []Problem{problem}
+}
+
+func (s *Status) listBlockedExpiries() []Problem {
+	var shardIDs []uint32
+	for _, shard := range s.Shards {
+		if shard.BlockedExpiryKey != "" {
+			shardIDs = append(shardIDs, shard.ID)
+		}
+	}
+	problems := describeShards(SeverityWarning, shardIDs, "on_expiry cannot apply on %s")
+	for index := range problems {
+		problems[index].Advice = `A counter that it increments is no integer or would overflow. "onelog status --json" names the record as blocked_expiry_key.`
+	}
+	return problems
 }

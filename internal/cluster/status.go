@@ -138,6 +138,8 @@ type ShardStatus struct {
 	Lag uint64 `json:"lag_entries"`
 	// TimeAheadMs is how far the shard time is ahead of the clocks that the leader knows.
 	TimeAheadMs uint64 `json:"time_ahead_ms"`
+	// BlockedExpiryKey is the quoted key of a record that stays after its expiry, because its on_expiry cannot apply.
+	BlockedExpiryKey string `json:"blocked_expiry_key,omitempty"`
 	// WriteCount and ReadCount are summed over the running replicas, each since
 	// its process started.
 	WriteCount uint64 `json:"write_count"`
@@ -383,6 +385,9 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 	}
 	leader := report.Leader.Status
 	shard.LeaderNodeID, shard.TimeAheadMs = report.Leader.NodeID, leader.TimeAheadMs
+	if len(leader.BlockedExpiryKey) > 0 {
+		shard.BlockedExpiryKey = fmt.Sprintf("%q", leader.BlockedExpiryKey)
+	}
 	nodes[shard.LeaderNodeID].LeaderCount++
 	for index, member := range leader.Membership.GetMembers() {
 		if node := nodes[member.NodeId]; node != nil && !member.Learner && index < len(leader.MatchIndexes) {

@@ -5,9 +5,11 @@ package jsonapi
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +24,30 @@ const MaxDocumentSize = 2 * request.MaxRequestSize
 // uncountedDocumentSize is the size up to which operations are decoded before
 // they are counted. Decoded, an empty operation is 20 times larger.
 const uncountedDocumentSize = 64 << 10
+
+const (
+	// maxObjectCount fits the largest transaction with the longest lists of on_expiry, at two objects per operation.
+	maxObjectCount = 1 + 2*request.MaxOperationCount*(1+request.MaxOnExpiryCount)
+	// maxDocumentDepth admits an on_expiry within another, which validation then names.
+	maxDocumentDepth = 8
+)
+
+// checkObjectCount also refuses a syntax error, after which protojson could accept uncounted objects.
+func checkObjectCount(document []byte) *onelogv1.Error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(document), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	for count := 0; count <= maxObjectCount; {
+		token, err := decoder.ReadToken()
+		switch {
+		case err != nil:
+			return request.NewInvalidError("invalid JSON: %.200v", err)
+		case decoder.StackDepth() == 0:
+			return nil
+		case token.Kind() == '{':
+			count++
+		}
+	}
+	return request.NewTooLargeError("count of JSON objects so far", maxObjectCount+1, maxObjectCount)
+}
 
 // DecodeTransaction decodes {"operations": [...]}.
 func DecodeTransaction(document []byte) ([]*onelogv1.Operation, *onelogv1.Error) {
@@ -42,11 +68,37 @@ func DecodeTransaction(document []byte) ([]*onelogv1.Operation, *onelogv1.Error)
 	if failure := decodeDocument(document, &transaction); failure != nil {
 		return nil, failure
 	}
-	operations := make([]*onelogv1.Operation, len(transaction.Operations))
-	for index, operation := range transaction.Operations {
+	return convertOperations("operation", transaction.Operations)
+}
+
+// DecodeOnExpiry adds the JSON list of operations in document to put.
+func DecodeOnExpiry(put *onelogv1.Operation, document []byte) *onelogv1.Error {
+	var parameters jsonv1.Parameters
+	failure := decodeDocument(slices.Concat([]byte(`{"on_expiry":`), document, []byte("}")), &parameters)
+	if failure != nil {
+		return failure
+	}
+	return addOnExpiry(put, parameters.OnExpiry)
+}
+
+// addOnExpiry treats an empty list as none.
+func addOnExpiry(put *onelogv1.Operation, list []*jsonv1.Operation) *onelogv1.Error {
+	if len(list) == 0 {
+		return nil
+	}
+	operations, failure := convertOperations("on_expiry", list)
+	if failure != nil {
+		return failure
+	}
+	return request.SetOnExpiry(put, operations)
+}
+
+func convertOperations(name string, list []*jsonv1.Operation) ([]*onelogv1.Operation, *onelogv1.Error) {
+	operations := make([]*onelogv1.Operation, len(list))
+	for index, operation := range list {
 		var failure *onelogv1.Error
 		if operations[index], failure = convertOperation(operation); failure != nil {
-			failure.Message = fmt.Sprintf("operation %d: %s", index, failure.Message)
+			failure.Message = fmt.Sprintf("%s %d: %s", name, index, failure.Message)
 			return nil, failure
 		}
 	}
@@ -76,7 +128,12 @@ func decodeParameters(key, document []byte, convert func(*jsonv1.Parameters) (*o
 }
 
 func decodeDocument(document []byte, message proto.Message) *onelogv1.Error {
-	err := protojson.Unmarshal(document, message)
+	if len(document) > uncountedDocumentSize && bytes.Count(document, []byte("{")) > maxObjectCount {
+		if failure := checkObjectCount(document); failure != nil {
+			return failure
+		}
+	}
+	err := protojson.UnmarshalOptions{RecursionLimit: maxDocumentDepth}.Unmarshal(document, message)
 	if err == nil {
 		return refuseNull(document)
 	}
@@ -152,6 +209,9 @@ func convertParameters(operationType onelogv1.OperationType, parameters *jsonv1.
 	failure := AddPresenceCondition(operation, parameters.IfAbsent, parameters.IfPresent)
 	if failure == nil && parameters.Ttl != nil {
 		operation.TtlMs, failure = ParseDuration("ttl", *parameters.Ttl)
+	}
+	if failure == nil {
+		failure = addOnExpiry(operation, parameters.OnExpiry)
 	}
 	return operation, failure
 }

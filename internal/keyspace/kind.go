@@ -10,7 +10,7 @@ const (
 	KindIdempotency
 	// KindSession has the large responses of sessions, and the progress of imports.
 	KindSession
-	// KindTimer orders the extended records of a slot by deadline. It needs format version 5.
+	// KindTimer orders the extended records of a shard by deadline, in its first slot. It needs format version 5.
 	KindTimer
 
 	// kindLimit ends a slot. It is no kind, so a new kind changes no Span.

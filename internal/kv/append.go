@@ -27,7 +27,7 @@ func (e *Evaluator) assignAppendVersions(task *Task, scratch *Scratch) bool {
 	scratch.appendVersions = scratch.appendVersions[:0]
 	for index, operation := range task.Request.Operations {
 		switch operation.Type {
-		case request.Put, request.Increment:
+		case request.Put, request.PutWithOnExpiry, request.Increment:
 			version++
 		case request.Append:
 			var isKnown bool

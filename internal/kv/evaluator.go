@@ -55,6 +55,7 @@ type Evaluator struct {
 	lastVersion     uint64
 	// minAppendVersion is above the keys that appends of this term have found in the tables.
 	minAppendVersion uint64
+	timers           sweepState
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
 	graceBounds graceBounds
@@ -121,17 +122,20 @@ func (e *Evaluator) RetireEntry(entry []byte) {
 }
 
 // EvaluateRequest adds a request's effects to the open entry and returns its
-// response. It returns nil, and adds no effect, if Task.FetchRecords must run first.
+// response. It returns nil, and adds no effect of the request, if Task.FetchRecords must run first.
 func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *onelogv1.Response {
 	if !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
 		return nil
 	}
+	for scratch.hasExtension && task.findDueRecords(scratch.records, now) {
+		if !e.ExpireRecords(task, now, scratch) || !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
+			return nil
+		}
+	}
 	if task.hasAppend && !e.assignAppendVersions(task, scratch) {
 		return nil
 	}
-	e.OpenEntry(now)
-	e.requestTime.deadline, e.requestTime.now = e.time.Deadline, now
-	clearRewoundRecords(&e.time, task, scratch.records)
+	e.beginExecution(task, now, scratch)
 	switch {
 	case task.hasIdempotencyKey():
 		return e.evaluateIdempotent(task, scratch)
@@ -142,6 +146,13 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 	default:
 		return e.executeRequest(task, scratch)
 	}
+}
+
+// beginExecution sets the time for a task with resolved records.
+func (e *Evaluator) beginExecution(task *Task, now uint64, scratch *Scratch) {
+	e.OpenEntry(now)
+	e.requestTime.deadline, e.requestTime.now = e.time.Deadline, now
+	clearRewoundRecords(&e.time, task, scratch.records)
 }
 
 func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Response {
@@ -161,6 +172,9 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 			scratch.key = appendDigits(scratch.key, change.record.Version)
 		}
 		e.logRecord(scratch)
+		if operation := task.Request.Operations[change.operationIndex]; operation.Type == request.PutWithOnExpiry {
+			e.startTimer(task, operation.Key, change.record, scratch)
+		}
 	}
 	return response
 }

@@ -126,10 +126,10 @@ func executeOperation(
 	}
 	switch operation.Type {
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
-		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), current.ExpiresAt
+		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), getVisibleExpiry(current)
 	case request.Check:
 		result.Version = current.Version
-	case request.Put, request.Append:
+	case request.Put, request.PutWithOnExpiry, request.Append:
 		return newPutRecord(operation, time), nil
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
 		return executeIncrement(operation, current, time, result)
@@ -145,6 +145,9 @@ func newPutRecord(operation *onelogv1.Operation, time requestTime) keyspace.Reco
 	} else if time.isDelayedExpiry(next.ExpiresAt) && len(operation.Imported.GetIdempotencyKey()) == 0 {
 		// The delay protects running TTLs, and this time has passed.
 		next.ExpiresAt = time.deadline
+	}
+	if operation.Type == request.PutWithOnExpiry {
+		next.ExpiresAt, next.Extension = 0, encodeExtension(next.ExpiresAt, operation.OnExpiry)
 	}
 	return next
 }
@@ -193,5 +196,5 @@ func executeIncrement(
 		current.ExpiresAt = time.getExpiry(operation.TtlMs)
 	}
 	result.Counter = sum
-	return keyspace.Record{Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: current.ExpiresAt}, nil
+	return keyspace.Record{Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: current.ExpiresAt, Extension: current.Extension}, nil
 }

@@ -21,6 +21,12 @@ type RecordReader interface {
 // keyBuffer is scratch space. It pauses when the records grow large, because
 // the next evaluation may need no more.
 func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
+	if t.expiries != nil {
+		err := t.expiries.fetchRecords(reader, keyBuffer)
+		if err != nil {
+			return err
+		}
+	}
 	size := len(t.Request.Operations) * request.ResultOverhead
 	for _, fetched := range t.lookups {
 		size += len(fetched.record)
@@ -65,7 +71,9 @@ type Scratch struct {
 	cached []byte
 	// records is parallel to Task.lookups.
 	records []keyspace.Record
-	writes  []write
+	// hasExtension is set if one of records has an extension.
+	hasExtension bool
+	writes       []write
 	// appendVersions is parallel to the operations of a request with an append, and valid for its appends.
 	appendVersions []uint64
 }
@@ -97,7 +105,7 @@ func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, tim
 		task.generation = s.generation
 		task.dropRecords()
 	}
-	scratch.records, scratch.cached = scratch.records[:0], scratch.cached[:0]
+	scratch.records, scratch.cached, scratch.hasExtension = scratch.records[:0], scratch.cached[:0], false
 	complete, hasEnded, readBytes := true, false, 0
 	for index := range task.lookups {
 		var encoded []byte
@@ -120,7 +128,7 @@ func (s *State) resolveRecords(task *Task, overlay map[string]overlayRecord, tim
 			// Checksums cover every source, so this is a bug and not a disk fault.
 			panic(fmt.Sprintf("decode record of %d bytes in slot %d: %v", len(encoded), current.slot, err))
 		}
-		scratch.records = append(scratch.records, record)
+		scratch.records, scratch.hasExtension = append(scratch.records, record), scratch.hasExtension || len(record.Extension) > 0
 		if len(record.Value) > largeValueSize && isOperation && !mayExpire(record, time, now) {
 			hasEnded = task.endsExecution(index, record, &readBytes)
 		}

@@ -170,7 +170,12 @@ func getEarliestRetention(time *shardtime.Time, deadline uint64) uint64 {
 
 // computeFingerprint is stored, so it uses its own encoding: protobuf's is not canonical.
 func computeFingerprint(operations []*onelogv1.Operation, scratch *Scratch) [fingerprintSize]byte {
-	data := scratch.response[:0]
+	scratch.response = appendFingerprintInput(scratch.response[:0], operations)
+	digest := sha256.Sum256(scratch.response)
+	return [fingerprintSize]byte(digest[:])
+}
+
+func appendFingerprintInput(data []byte, operations []*onelogv1.Operation) []byte {
 	for _, operation := range operations {
 		data = append(data, byte(operation.Type), byte(operation.Condition))
 		for _, field := range [...][]byte{operation.Key, operation.Value, operation.ExpectedValue} {
@@ -193,8 +198,10 @@ func computeFingerprint(operations []*onelogv1.Operation, scratch *Scratch) [fin
 				data = binary.AppendVarint(append(data, 1), *bound)
 			}
 		}
+		if operation.Type == request.PutWithOnExpiry {
+			nested := request.DecodeOnExpiry(operation.OnExpiry)
+			data = appendFingerprintInput(binary.AppendUvarint(data, uint64(len(nested))), nested)
+		}
 	}
-	scratch.response = data
-	digest := sha256.Sum256(data)
-	return [fingerprintSize]byte(digest[:])
+	return data
 }

@@ -36,7 +36,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		current = keyspace.Record{}
 	}
 	// A caller may already have seen an existing idempotency record.
-	isEqual := next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value)
+	isEqual := next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value) && bytes.Equal(next.Extension, current.Extension)
 	switch {
 	case current.Version != 0 && isResult:
 		response.Results[0].Version = 1
@@ -54,6 +54,9 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	response.Results[0].Version = next.Version
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], next)
 	e.addRecord(task, 0, scratch)
+	if operation.Type == request.PutWithOnExpiry {
+		e.startTimer(task, operation.Key, next, scratch)
+	}
 	return response
 }
 
@@ -79,7 +82,8 @@ func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, current
 	}
 	e.lastVersion = max(e.lastVersion, version)
 	switch {
-	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0:
+	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0, operation.Type == request.PutWithOnExpiry:
+		// A logged deletion ends a record with on_expiry, and removes the fence then.
 	case operation.TtlMs != 0 || imported.ImportId == 0 || currentVersion != 0 || version != imported.Version:
 		// The expiry would hide a version, or a content, that the import's input does not contain.
 		e.removeFence()

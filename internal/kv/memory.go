@@ -44,6 +44,7 @@ func (t *Task) SetAccount(account *budget.Account, reservedSize int) {
 // keep alive, and releases what it has reserved.
 func (t *Task) ReleaseMemory() {
 	t.dropRecords()
+	t.expiries = nil
 	if t.reservedSize != t.initialSize {
 		t.account.Release(request.GetResultCharge(int(t.reservedSize)) - request.GetResultCharge(int(t.initialSize)))
 	}

@@ -34,12 +34,17 @@ const (
 	// ReadNeedsStep means that a scan has passed only deleted and expired records
 	// so far. ScanRecords must run again on the same view.
 	ReadNeedsStep
+	// ReadNeedsExpiry means that a record with on_expiry is due. The leader must run that first.
+	ReadNeedsExpiry
 )
 
 // ReadRecords answers a request of gets and checks from the applied state.
 func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1.Response, ReadStatus) {
 	if !s.resolveRecords(task, nil, &s.time, now, scratch) {
 		return nil, ReadNeedsFetch
+	}
+	if scratch.hasExtension && slices.ContainsFunc(scratch.records, func(record keyspace.Record) bool { return isDue(record, now) }) {
+		return nil, ReadNeedsExpiry
 	}
 	clearRewoundRecords(&s.time, task, scratch.records)
 	readTime := s.time.Deadline
@@ -53,6 +58,9 @@ func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1
 
 // GetScanBounds returns the engine keys [lower, upper) that a scan covers.
 func (t *Task) GetScanBounds() (lower, upper []byte) {
+	if t.IsSweep() {
+		return t.expiries.sweep.lower, t.expiries.sweep.upper
+	}
 	scan := t.Request.Scan
 	lower = keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.Prefix)
 	// The kind byte is below 0xFF, so a successor exists.
@@ -84,6 +92,9 @@ type RecordWalker interface {
 // ScanRecords reads one page, in one step, from a view of GetScanBounds that was
 // taken at shardTime. It runs outside the worker.
 func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint64) (*onelogv1.Response, ReadStatus, error) {
+	if t.IsSweep() {
+		return nil, ReadDone, t.expiries.scanTimers(view, shardTime)
+	}
 	limit := cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit)
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED, IsRanged: request.IsRanged(t.Request.Scan)}
 	// The page reserves room for next_start_after.
@@ -97,6 +108,9 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint
 		}
 		if record.IsExpired(now) {
 			status = ReadNeedsTime
+			return false
+		}
+		if isDue(record, now) && t.addDueRecord(key[keyspace.PrefixSize:], record.Version) == maxExpiryCount {
 			return false
 		}
 		// The overhead covers the framing of a result, so a page fits a 4 MiB message.
@@ -124,6 +138,9 @@ func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint
 			status = ReadNeedsStep
 		}
 	}
+	if t.HasDueRecords() {
+		status = ReadNeedsExpiry
+	}
 	return response, status, cmp.Or(err, decodeError)
 }
 
@@ -144,7 +161,7 @@ func (s *resultSlab) addResult(response *onelogv1.Response, key []byte, record k
 	}
 	result := &s.results[0]
 	result.Key, result.Value = s.copyBytes(key), s.copyBytes(record.Value)
-	result.Version, result.ExpiresAtMs = record.Version, record.ExpiresAt
+	result.Version, result.ExpiresAtMs = record.Version, getVisibleExpiry(record)
 	s.results, response.Results = s.results[1:], append(response.Results, result)
 }
 

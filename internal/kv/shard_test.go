@@ -104,8 +104,8 @@ func (s *testShard) fetchRecords(task *Task) { require.NoError(s.t, task.FetchRe
 // executeRequest evaluates a request without applying it.
 func (s *testShard) executeRequest(request *onelogv1.Request) *onelogv1.Response {
 	task := newTask(request)
-	// The second fetch is for a session record.
-	for range 2 {
+	// Further fetches are for a session record, or for an on_expiry.
+	for range 4 {
 		if response := s.evaluator.EvaluateRequest(task, s.now, &s.scratch); response != nil {
 			return response
 		}

@@ -43,6 +43,10 @@ type State struct {
 	// cutNumber never decreases.
 	cutNumber    uint64
 	transactions transactionTable
+	// timerPrefix is immutable, and nil before the first timer.
+	timerPrefix []byte
+	// firstNewTimerMs is the earliest time of the timers that were applied since the last sweep began, or 0.
+	firstNewTimerMs uint64
 }
 
 // NewState returns the state that follows a flush or a snapshot.
@@ -63,6 +67,7 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		graceBounds: applied.GraceBounds,
 
 		cutNumber:    applied.CutNumber,
+		timerPrefix:  applied.TimerPrefix,
 		transactions: newTransactionTable(applied),
 
 		lastInheritedExpiry: applied.LastInheritedExpiryMs,
@@ -110,6 +115,11 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 			if record.ExpiresAt > s.time.Deadline {
 				s.expiries.addExpiry(record.ExpiresAt)
 			}
+		} else if keyspace.GetKind(next.key) == keyspace.KindTimer && record.Version != 0 {
+			err := s.applyTimer(next.key)
+			if err != nil {
+				return false, err
+			}
 		}
 		s.active.Put(next.key, next.record)
 		s.hasDeletions = s.hasDeletions || len(next.record) == 0
@@ -146,6 +156,7 @@ func (s *State) Export() *nodev1.AppliedState {
 		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
 		CutNumber:      s.cutNumber,
+		TimerPrefix:    s.timerPrefix,
 		Intents:        listByID(s.transactions.intents),
 		Decisions:      listByID(s.transactions.decisions),
 

@@ -13,6 +13,10 @@ type Task struct {
 	// slot is that of the scan, or of the first operation, which scopes the request's identity.
 	slot               uint16
 	isWrite, hasAppend bool
+	// timerSlot is set if an operation has on_expiry.
+	timerSlot uint16
+	// expiries is nil until the task finds a due record, or is a sweep.
+	expiries *expiryWork
 
 	// lookups[i] is the record of operation i. Those after the operations are found by name.
 	lookups []lookup
@@ -32,6 +36,9 @@ func (t *Task) Initialize(shard, shardCount uint32, message *onelogv1.Request) {
 	for _, operation := range message.Operations {
 		t.isWrite = t.isWrite || !request.IsReadOperation(operation)
 		t.hasAppend = t.hasAppend || operation.Type == request.Append
+		if operation.Type == request.PutWithOnExpiry {
+			t.timerSlot = keyspace.GetFirstSlot(shard, shardCount)
+		}
 	}
 	t.slot = getSlot(shard, message.Operations[0].Key)
 	switch {

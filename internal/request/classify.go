@@ -12,13 +12,14 @@ import (
 
 // Short names for the operation types.
 const (
-	Get       = onelogv1.OperationType_OPERATION_TYPE_GET
-	Put       = onelogv1.OperationType_OPERATION_TYPE_PUT
-	Delete    = onelogv1.OperationType_OPERATION_TYPE_DELETE
-	Increment = onelogv1.OperationType_OPERATION_TYPE_INCREMENT
-	Check     = onelogv1.OperationType_OPERATION_TYPE_CHECK
-	Append    = onelogv1.OperationType_OPERATION_TYPE_APPEND
-	Resolve   = onelogv1.OperationType_OPERATION_TYPE_RESOLVE
+	Get             = onelogv1.OperationType_OPERATION_TYPE_GET
+	Put             = onelogv1.OperationType_OPERATION_TYPE_PUT
+	Delete          = onelogv1.OperationType_OPERATION_TYPE_DELETE
+	Increment       = onelogv1.OperationType_OPERATION_TYPE_INCREMENT
+	Check           = onelogv1.OperationType_OPERATION_TYPE_CHECK
+	Append          = onelogv1.OperationType_OPERATION_TYPE_APPEND
+	Resolve         = onelogv1.OperationType_OPERATION_TYPE_RESOLVE
+	PutWithOnExpiry = onelogv1.OperationType_OPERATION_TYPE_PUT_WITH_ON_EXPIRY
 )
 
 // Short names for the outcomes.
@@ -28,6 +29,11 @@ const (
 	NotApplied      = onelogv1.Outcome_OUTCOME_NOT_APPLIED
 	Unknown         = onelogv1.Outcome_OUTCOME_UNKNOWN
 )
+
+// IsPut reports whether operation is a put, with or without on_expiry.
+func IsPut(operation *onelogv1.Operation) bool {
+	return operation.GetType() == Put || operation.GetType() == PutWithOnExpiry
+}
 
 // IsReadOperation reports whether operation is a get or a check.
 func IsReadOperation(operation *onelogv1.Operation) bool {
@@ -49,7 +55,7 @@ func IsRead(request *onelogv1.Request) bool {
 // for an existing key, until a compaction.
 func AddsData(request *onelogv1.Request) bool {
 	return slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool {
-		return operation.Type == Put || operation.Type == Increment || operation.Type == Append
+		return IsPut(operation) || operation.Type == Increment || operation.Type == Append
 	})
 }
 
@@ -76,7 +82,7 @@ func GetConsistency(request *onelogv1.Request) onelogv1.Consistency {
 func GetPayloadSize(request *onelogv1.Request) int {
 	size := len(request.Scan.GetPrefix()) + len(request.Scan.GetStartAfter()) + len(request.Scan.GetEndBefore())
 	for _, operation := range request.Operations {
-		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + 8*len(operation.ExpectedVersions)
+		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + len(operation.OnExpiry) + 8*len(operation.ExpectedVersions)
 	}
 	return size
 }

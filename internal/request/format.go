@@ -23,6 +23,8 @@ func findStatementFeature(request *onelogv1.Request) string {
 	}
 	for _, operation := range request.Operations {
 		switch {
+		case operation.Type == PutWithOnExpiry:
+			return "on_expiry"
 		case operation.Type > Increment:
 			return "a check, append or resolve"
 		case operation.Type == Increment && (operation.TtlMs != 0 || operation.Condition != onelogv1.Condition_CONDITION_NONE):

@@ -15,6 +15,7 @@ func TestCheckFormatVersion_RefusesWhatThePreviousReleaseLacks(t *testing.T) {
 		{Operations: []*onelogv1.Operation{{Type: Put}, {Type: Check}}},
 		{Operations: []*onelogv1.Operation{{Type: Append}}},
 		{Operations: []*onelogv1.Operation{{Type: Resolve}}},
+		{Operations: []*onelogv1.Operation{{Type: PutWithOnExpiry}}},
 		{Operations: []*onelogv1.Operation{{Type: Increment, TtlMs: 1}}},
 		{Operations: []*onelogv1.Operation{{Type: Increment, Condition: onelogv1.Condition_CONDITION_PRESENT}}},
 	} {

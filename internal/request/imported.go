@@ -46,6 +46,9 @@ func validateImported(request *onelogv1.Request) *onelogv1.Error {
 	case version == 0 || version > MaxVersionCounter:
 		return NewInvalidError("version %d is outside the range 1 to %d", version, uint64(MaxVersionCounter))
 	}
+	if operation.Type != Put && (operation.Imported.VersionCounter != 0 || len(operation.Imported.IdempotencyKey) > 0) {
+		return NewInvalidError("on_expiry excludes version_counter and idempotency_key")
+	}
 	valueLimit := MaxValueSize
 	if len(operation.Imported.IdempotencyKey) > 0 {
 		if failure := validateIdempotencyRecord(operation); failure != nil {
@@ -60,7 +63,7 @@ func validateImported(request *onelogv1.Request) *onelogv1.Error {
 }
 
 func isUnconditionalPut(request *onelogv1.Request) bool {
-	return len(request.Operations) == 1 && request.Operations[0].GetType() == Put &&
+	return len(request.Operations) == 1 && IsPut(request.Operations[0]) &&
 		request.Operations[0].Condition == onelogv1.Condition_CONDITION_NONE && request.Idempotency == nil
 }
 

@@ -4,6 +4,7 @@ package request
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -52,7 +53,7 @@ func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) 
 	if failure != nil || HasIdentity(request) || IsRead(request) {
 		return slot, failure
 	}
-	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Type == Append ||
+	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Type == Append || first.Type == PutWithOnExpiry ||
 		first.Condition != onelogv1.Condition_CONDITION_NONE || request.ImportPosition != nil {
 		return 0, NewMissingIdentityError()
 	}
@@ -139,13 +140,13 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewTooLargeError("value size in bytes", len(operation.Value), valueLimit)
 	case len(operation.ExpectedValue) > MaxValueSize:
 		return NewTooLargeError("expected value size in bytes", len(operation.ExpectedValue), MaxValueSize)
-	case operation.Type < Get || operation.Type > Resolve:
+	case operation.Type < Get || operation.Type > PutWithOnExpiry:
 		return NewInvalidError("operation type %d is not get, put, delete, increment, check, append or resolve", operation.Type)
-	case len(operation.Value) > 0 && operation.Type != Put && operation.Type != Append:
+	case len(operation.Value) > 0 && !IsPut(operation) && operation.Type != Append:
 		return NewInvalidError("value applies only to a put or append")
-	case operation.TtlMs != 0 && operation.Type != Put && operation.Type != Append && operation.Type != Increment:
+	case operation.TtlMs != 0 && !IsPut(operation) && operation.Type != Append && operation.Type != Increment:
 		return NewInvalidError("ttl_ms applies only to a put, append or increment")
-	case operation.ExpiresAtMs != 0 && operation.Type != Put:
+	case operation.ExpiresAtMs != 0 && !IsPut(operation):
 		return NewInvalidError("expires_at_ms applies only to a put")
 	case operation.OmitsResults && operation.Type != Resolve:
 		return NewInvalidError("omits_results applies only to a resolve")
@@ -163,6 +164,8 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewInvalidError("ttl_ms %d exceeds the limit of %d (100 years)", operation.TtlMs, maxTTLMs)
 	case operation.ExpiresAtMs > MaxExpiresAtMs:
 		return NewInvalidError("expires_at_ms %d exceeds the limit of %d", operation.ExpiresAtMs, uint64(MaxExpiresAtMs))
+	case operation.Type == PutWithOnExpiry || len(operation.OnExpiry) > 0:
+		return cmp.Or(validateOnExpiry(operation), validateCondition(operation))
 	}
 	return validateCondition(operation)
 }
@@ -173,7 +176,7 @@ func validateCondition(operation *onelogv1.Operation) *onelogv1.Error {
 		return NewInvalidError("condition %d is unknown", condition)
 	case condition == onelogv1.Condition_CONDITION_NONE && operation.Type == Check:
 		return NewInvalidError("a check requires a condition")
-	case condition != onelogv1.Condition_CONDITION_NONE && operation.Type != Put && operation.Type != Delete && operation.Type != Check &&
+	case condition != onelogv1.Condition_CONDITION_NONE && !IsPut(operation) && operation.Type != Delete && operation.Type != Check &&
 		(operation.Type != Increment || condition != onelogv1.Condition_CONDITION_PRESENT):
 		return NewInvalidError("a condition applies only to a put, delete or check, and if_present also to an increment")
 	case condition != onelogv1.Condition_CONDITION_VERSION && operation.ExpectedVersion != 0:

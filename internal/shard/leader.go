@@ -28,6 +28,7 @@ type leadership struct {
 	// unconfirmed are the reads whose response is computed. Each waits for its round, and for those before it.
 	unconfirmed    fifo.Queue[*Task]
 	confirmedRound uint64
+	sweeper        sweeper
 	// holdCount counts the cuts for which writes wait, and unconfirmedCuts wait for their rounds, in order.
 	holdCount       int
 	unconfirmedCuts fifo.Queue[*Cut]
@@ -102,6 +103,9 @@ func (s *Shard) finishProposal(data []byte) {
 	for l.proposed.GetCount() > 0 && l.proposed.Peek().entryNumber == number {
 		s.finishProposedTask(l.proposed.Pop())
 	}
+	if l.appliedCount == l.sweeper.minAppliedCount {
+		s.startSweep()
+	}
 }
 
 func (s *Shard) tickLeader() (busy bool) {
@@ -116,5 +120,6 @@ func (s *Shard) tickLeader() (busy bool) {
 		l.limiters[kind].UpdateLimit(s.host.GetElapsedMilli(), s.taskCounts[kind])
 		busy = busy || l.limiters[kind].HasBacklog()
 	}
+	s.startSweep()
 	return s.tickTime() || busy
 }

@@ -111,7 +111,7 @@ func (s *Shard) ExportState() *nodev1.AppliedState {
 // GetStatus returns the fields of the status that the replica knows.
 func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	status := s.Group.GetStatus()
-	status.WriteCount, status.ReadCount = s.writeCount, s.readCount
+	status.WriteCount, status.ReadCount, status.BlockedExpiryKey = s.writeCount, s.readCount, s.getBlockedExpiryKey()
 	return status
 }
 

@@ -106,6 +106,12 @@ func (s *Shard) evaluateTask(task *Task) {
 	l, now := s.leader, s.getEntryTime()
 	l.evaluator.SetClockBounds(s.getClockBounds())
 	if task.Request.Scan != nil {
+		isDone := l.evaluator.ExpireRecords(&task.Task, now, &s.scratch.Evaluation)
+		if !isDone {
+			s.fetchRecords(task)
+			return
+		}
+		task.fetchCount = 0
 		l.evaluator.OpenEntry(now)
 	} else if task.response = l.evaluator.EvaluateRequest(&task.Task, now, &s.scratch.Evaluation); task.response == nil {
 		s.fetchRecords(task)
@@ -170,7 +176,7 @@ func (s *Shard) runLocalRead(task *Task) {
 }
 
 func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
-	if status == kv.ReadNeedsTime && task.term == 0 && s.IsReadyLeader() {
+	if (status == kv.ReadNeedsTime || status == kv.ReadNeedsExpiry) && task.term == 0 && s.IsReadyLeader() {
 		// Only a logged expiry is final, so a stale read continues as a linearizable one.
 		task.term = s.GetTerm()
 	}
@@ -191,7 +197,9 @@ func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
 			task.readSequence = s.RequestConfirmation()
 		}
 		s.leader.unconfirmed.Push(task)
-	case s.mustWait() && !s.canLogTimeForRead():
+	case status == kv.ReadNeedsExpiry && s.LacksWriteQuorum():
+		s.refuseTask(task, request.ReasonNoMajority, "shard %d has too few voters for its replica count, so it cannot run the on_expiry of a due record")
+	case s.mustWait() && (status == kv.ReadNeedsExpiry || !s.canLogTimeForRead()):
 		s.addWaiting(task)
 	default:
 		s.evaluateTask(task)
@@ -202,6 +210,8 @@ func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
 func (s *Shard) ResumeTask(task *Task, err error) {
 	task.Trace.enterStage(StageQueue)
 	switch {
+	case task.IsSweep():
+		s.resumeSweep(task, err)
 	case err != nil:
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonReadFailed, fmt.Sprintf("read shard %d: %s", s.GetShard(), task.DescribeReadError(err))))
 	case task.IsAbandoned(s.host.GetElapsedMilli()):

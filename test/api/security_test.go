@@ -202,6 +202,8 @@ func (c secureCluster) testPrefixRoles(t *testing.T) {
 	other := c.newClient(t, "other")
 	_, err := other.ScanPage(devtest.NewContext(t), "{a}", "", 0)
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	_, err = other.Put(devtest.NewContext(t), "{a}x", nil, client.WithTTL(time.Hour), client.OnExpiry(client.Delete("{a}/secret")))
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
 	_, err = other.Transact(devtest.NewContext(t), []client.Operation{client.Put("{a}x", nil), client.Get("{a}/secret")})
 	require.ErrorIs(t, err, client.ErrPermissionDenied)
 }

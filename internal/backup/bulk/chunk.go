@@ -178,7 +178,7 @@ func (c *chunk) decodeLines(shardCount uint32) {
 		lane := &c.lanes[(keyspace.GetShard(slot, shardCount)-1)%laneCount]
 		*lane = append(*lane, numberedRecord{record: decoded, lineNumber: lineNumber})
 		c.recordCount++
-		if decoded.expiresAtMs != 0 && decoded.expiresAtMs <= nowMs {
+		if decoded.expiresAtMs != 0 && decoded.expiresAtMs <= nowMs && decoded.onExpiry == nil {
 			c.expiredCount++
 		}
 	}

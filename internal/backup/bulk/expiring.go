@@ -33,7 +33,8 @@ func (e expiringKeys) markRecord(r *record) {
 	bound := e[slot]
 	isNewKey := bytes.Compare(r.key, bound.maxKey) > 0
 	r.mayRepeatKey = !isNewKey && r.version <= bound.maxVersion
-	if r.expiresAtMs == 0 {
+	// The shard does not forget a record with on_expiry, but deletes it.
+	if r.expiresAtMs == 0 || r.onExpiry != nil {
 		return
 	}
 	if isNewKey {

@@ -117,11 +117,15 @@ func (e *Exporter) copyToScratch(ctx context.Context, admin *cluster.Client, opt
 func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords recordSource, options *ExportOptions) error {
 	var block []byte
 	var counts ExportSummary
+	var order lineOrder
 	err := readRecords(ctx, shardID, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
 		if kind.IsKnown() && !kind.IsExported() || !options.selectsRecord(kind, key) {
 			return nil
 		}
 		exported := record{key: key, value: stored.Value, version: stored.Version, expiresAtMs: stored.ExpiresAt}
+		if err := exported.setExtension(stored.Extension); err != nil {
+			return err
+		}
 		if !kind.IsUserData() {
 			decoder := wire.NewDecoder(key)
 			exported.key = decoder.ReadBytes()
@@ -131,7 +135,7 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 			counts.IdempotencyCount++
 		}
 		counts.RecordCount++
-		if block = appendLine(block, &exported); len(block) < blockSize {
+		if block = order.appendRecord(block, &exported); len(block) < blockSize {
 			return nil
 		}
 		err := e.writeBlock(block, counts)
@@ -141,7 +145,7 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 	if err != nil {
 		return err
 	}
-	return e.writeBlock(block, counts)
+	return e.writeBlock(order.appendDeferred(block), counts)
 }
 
 // writeVersionCounter writes a counter that exceeds a shard's lastVersion by at

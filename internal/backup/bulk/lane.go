@@ -109,8 +109,18 @@ func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error
 			l.position.Batch = firstLineNumber
 			l.assignIndexes(batch)
 		}
-		if err := l.writeBatch(ctx, batch); err != nil {
-			return err
+		// An on_expiry can run at once, and a later write of an earlier line would undo its effects.
+		var dependents []numberedRecord
+		batch = slices.DeleteFunc(batch, func(r numberedRecord) bool {
+			if r.onExpiry != nil {
+				dependents = append(dependents, r)
+			}
+			return r.onExpiry != nil
+		})
+		for _, part := range [...][]numberedRecord{batch, dependents} {
+			if err := l.writeBatch(ctx, part); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -35,6 +35,8 @@ type record struct {
 	key, idempotencyKey, value  []byte
 	version, ttlMs, expiresAtMs uint64
 	versionCounter              uint64
+	// onExpiry is an Operation.on_expiry.
+	onExpiry []byte
 	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
 	exportDelta int
 	// mayRepeatKey is set if an earlier line may have given key an expiring record with this version or a higher one.
@@ -56,7 +58,10 @@ func newPutRequest(importID uint64) putRequest {
 func (p putRequest) setRecord(r *record) *onelogv1.Request {
 	operation := p.message.Operations[0]
 	operation.Key, operation.Value, operation.TtlMs, operation.ExpiresAtMs = r.key, r.value, r.ttlMs, r.expiresAtMs
-	operation.Imported = nil
+	operation.Type, operation.OnExpiry, operation.Imported = request.Put, r.onExpiry, nil
+	if r.onExpiry != nil {
+		operation.Type = request.PutWithOnExpiry
+	}
 	if r.version != 0 || r.versionCounter != 0 {
 		operation.Imported = p.imported
 		p.imported.Version, p.imported.IdempotencyKey, p.imported.VersionCounter = r.version, r.idempotencyKey, r.versionCounter
@@ -81,6 +86,9 @@ func appendLine(line []byte, r *record) []byte {
 		line = append(line, `,"expires_at":"`...)
 		// An outage postpones the expiry of an idempotency record, possibly beyond what an import accepts.
 		line = append(time.UnixMilli(int64(min(r.expiresAtMs, request.MaxExpiresAtMs))).UTC().AppendFormat(line, time.RFC3339Nano), '"')
+	}
+	if r.onExpiry != nil {
+		line = append(append(line, `,"on_expiry":`...), jsonapi.EncodeOnExpiry(r.onExpiry)...)
 	}
 	return append(line, "}\n"...)
 }
@@ -194,8 +202,14 @@ func (d *lineDecoder) decodeField(r *record, name string, value jsontext.Value) 
 		if value.Kind() != 'n' {
 			r.expiresAtMs, err = parseExpiry(string(d.decodeText(value)))
 		}
+	case "on_expiry":
+		if value.Kind() != 'n' {
+			put := &onelogv1.Operation{Type: request.Put}
+			err = convertFailure(jsonapi.DecodeOnExpiry(put, value))
+			r.onExpiry = put.OnExpiry
+		}
 	default:
-		err = fmt.Errorf("unknown field %.40q: expected key, key_base64, value, value_base64, ttl, expires_at or version", name)
+		err = fmt.Errorf("unknown field %.40q: expected key, key_base64, value, value_base64, ttl, expires_at, on_expiry or version", name)
 	}
 	return err
 }

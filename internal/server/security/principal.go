@@ -114,7 +114,11 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 	if (beginsImport || message.ImportPosition.GetEndsImport()) && len(p.WritePrefixes) > 0 {
 		return nil // The key only selects a shard.
 	}
-	for _, operation := range message.Operations {
+	return p.authorizeOperations(message.Operations)
+}
+
+func (p *Principal) authorizeOperations(operations []*onelogv1.Operation) *onelogv1.Error {
+	for _, operation := range operations {
 		if operation.Imported != nil {
 			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 				"importing a version or an idempotency record requires an administrator certificate, and %q is not one", p.Name)
@@ -125,6 +129,9 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		}
 		if failure == nil && (operation.Type == request.Check || request.RevealsValue(operation) || len(operation.ExpectedVersions) > 0) {
 			failure = p.checkPrefix(roleRead, p.ReadPrefixes, operation.Key)
+		}
+		if failure == nil && len(operation.OnExpiry) > 0 {
+			failure = p.authorizeOperations(request.DecodeOnExpiry(operation.OnExpiry))
 		}
 		if failure != nil {
 			return failure

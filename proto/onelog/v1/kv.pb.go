@@ -154,6 +154,8 @@ const (
 	// A request's only operation, on any key of the partition. Returns the first result of
 	// Request.idempotency in Response.resolution, or else cancels that identity.
 	OperationType_OPERATION_TYPE_RESOLVE OperationType = 7
+	// A put with a TTL or an expiry time, and Operation.on_expiry. Earlier releases would ignore that field in a plain put.
+	OperationType_OPERATION_TYPE_PUT_WITH_ON_EXPIRY OperationType = 8
 )
 
 // Enum value maps for OperationType.
@@ -167,16 +169,18 @@ var (
 		5: "OPERATION_TYPE_CHECK",
 		6: "OPERATION_TYPE_APPEND",
 		7: "OPERATION_TYPE_RESOLVE",
+		8: "OPERATION_TYPE_PUT_WITH_ON_EXPIRY",
 	}
 	OperationType_value = map[string]int32{
-		"OPERATION_TYPE_UNSPECIFIED": 0,
-		"OPERATION_TYPE_GET":         1,
-		"OPERATION_TYPE_PUT":         2,
-		"OPERATION_TYPE_DELETE":      3,
-		"OPERATION_TYPE_INCREMENT":   4,
-		"OPERATION_TYPE_CHECK":       5,
-		"OPERATION_TYPE_APPEND":      6,
-		"OPERATION_TYPE_RESOLVE":     7,
+		"OPERATION_TYPE_UNSPECIFIED":        0,
+		"OPERATION_TYPE_GET":                1,
+		"OPERATION_TYPE_PUT":                2,
+		"OPERATION_TYPE_DELETE":             3,
+		"OPERATION_TYPE_INCREMENT":          4,
+		"OPERATION_TYPE_CHECK":              5,
+		"OPERATION_TYPE_APPEND":             6,
+		"OPERATION_TYPE_RESOLVE":            7,
+		"OPERATION_TYPE_PUT_WITH_ON_EXPIRY": 8,
 	}
 )
 
@@ -488,7 +492,10 @@ type Operation struct {
 	// 1 to 64 versions. Version 0 means absent.
 	ExpectedVersions []uint64 `protobuf:"fixed64,13,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	// Resolve only: returns no results. A node sets it for a caller that may not read every key.
-	OmitsResults  bool `protobuf:"varint,14,opt,name=omits_results,json=omitsResults,proto3" json:"omits_results,omitempty"`
+	OmitsResults bool `protobuf:"varint,14,opt,name=omits_results,json=omitsResults,proto3" json:"omits_results,omitempty"`
+	// An encoded OperationList of at most 8 KiB, with 1 to 16 unconditional increments, appends, puts and deletes on
+	// the key's partition key. They run once, together with the record's removal at its expiry.
+	OnExpiry      []byte `protobuf:"bytes,15,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +628,57 @@ func (x *Operation) GetOmitsResults() bool {
 	return false
 }
 
+func (x *Operation) GetOnExpiry() []byte {
+	if x != nil {
+		return x.OnExpiry
+	}
+	return nil
+}
+
+type OperationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationList) Reset() {
+	*x = OperationList{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationList) ProtoMessage() {}
+
+func (x *OperationList) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationList.ProtoReflect.Descriptor instead.
+func (*OperationList) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OperationList) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
 // Imported makes a put restore a record that "onelog export" has read.
 type Imported struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -645,7 +703,7 @@ type Imported struct {
 
 func (x *Imported) Reset() {
 	*x = Imported{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	mi := &file_onelog_v1_kv_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +715,7 @@ func (x *Imported) String() string {
 func (*Imported) ProtoMessage() {}
 
 func (x *Imported) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[1]
+	mi := &file_onelog_v1_kv_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +728,7 @@ func (x *Imported) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Imported.ProtoReflect.Descriptor instead.
 func (*Imported) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Imported) GetVersion() uint64 {
@@ -723,7 +781,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[2]
+	mi := &file_onelog_v1_kv_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +793,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[2]
+	mi := &file_onelog_v1_kv_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +806,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{2}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Session) GetClientId() uint64 {
@@ -798,7 +856,7 @@ type ShardTime struct {
 
 func (x *ShardTime) Reset() {
 	*x = ShardTime{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	mi := &file_onelog_v1_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +868,7 @@ func (x *ShardTime) String() string {
 func (*ShardTime) ProtoMessage() {}
 
 func (x *ShardTime) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[3]
+	mi := &file_onelog_v1_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +881,7 @@ func (x *ShardTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTime.ProtoReflect.Descriptor instead.
 func (*ShardTime) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{3}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardTime) GetTimeMs() uint64 {
@@ -858,7 +916,7 @@ type Idempotency struct {
 
 func (x *Idempotency) Reset() {
 	*x = Idempotency{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[4]
+	mi := &file_onelog_v1_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +928,7 @@ func (x *Idempotency) String() string {
 func (*Idempotency) ProtoMessage() {}
 
 func (x *Idempotency) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[4]
+	mi := &file_onelog_v1_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +941,7 @@ func (x *Idempotency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idempotency.ProtoReflect.Descriptor instead.
 func (*Idempotency) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{4}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Idempotency) GetKey() []byte {
@@ -940,7 +998,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[5]
+	mi := &file_onelog_v1_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1010,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[5]
+	mi := &file_onelog_v1_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1023,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScanRequest) GetPrefix() []byte {
@@ -1058,7 +1116,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[6]
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1128,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[6]
+	mi := &file_onelog_v1_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1141,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{6}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1197,7 +1255,7 @@ type ImportPosition struct {
 
 func (x *ImportPosition) Reset() {
 	*x = ImportPosition{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1267,7 @@ func (x *ImportPosition) String() string {
 func (*ImportPosition) ProtoMessage() {}
 
 func (x *ImportPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[7]
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1280,7 @@ func (x *ImportPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPosition.ProtoReflect.Descriptor instead.
 func (*ImportPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportPosition) GetImportId() uint64 {
@@ -1277,7 +1335,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1347,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1360,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1366,7 +1424,7 @@ type TimeEpoch struct {
 
 func (x *TimeEpoch) Reset() {
 	*x = TimeEpoch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1436,7 @@ func (x *TimeEpoch) String() string {
 func (*TimeEpoch) ProtoMessage() {}
 
 func (x *TimeEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1449,7 @@ func (x *TimeEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeEpoch.ProtoReflect.Descriptor instead.
 func (*TimeEpoch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TimeEpoch) GetEpoch() uint64 {
@@ -1426,7 +1484,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1496,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1509,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -1522,7 +1580,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1592,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1605,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1647,7 +1705,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1717,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1730,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resolution) GetOutcome() Outcome {
@@ -1711,7 +1769,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1781,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1794,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1810,7 +1868,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1880,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1893,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1901,7 +1959,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1971,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1984,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leadership) GetNodeId() uint32 {
@@ -1960,7 +2018,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2030,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2043,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -2017,7 +2075,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2087,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2100,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2107,7 +2165,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2177,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2190,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2185,7 +2243,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2255,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2268,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2273,7 +2331,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2343,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2356,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -2390,7 +2448,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2460,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2473,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AppendRequest) GetPrefix() []byte {
@@ -2464,7 +2522,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2534,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2547,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResolveRequest) GetKey() []byte {
@@ -2517,7 +2575,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2587,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2600,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -2576,7 +2634,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[24]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2646,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[24]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2659,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2639,7 +2697,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2709,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2722,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -2754,7 +2812,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2824,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2837,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -2806,7 +2864,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[27]
+	mi := &file_onelog_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2876,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[27]
+	mi := &file_onelog_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2889,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -2845,7 +2903,7 @@ var File_onelog_v1_kv_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xf9\x03\n" +
+	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\x96\x04\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.onelog.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2861,9 +2919,14 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x03max\x18\v \x01(\x12H\x01R\x03max\x88\x01\x01\x12/\n" +
 	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimported\x12+\n" +
 	"\x11expected_versions\x18\r \x03(\x06R\x10expectedVersions\x12#\n" +
-	"\romits_results\x18\x0e \x01(\bR\fomitsResultsB\x06\n" +
+	"\romits_results\x18\x0e \x01(\bR\fomitsResults\x12\x1b\n" +
+	"\ton_expiry\x18\x0f \x01(\fR\bonExpiryB\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\x93\x01\n" +
+	"\x04_max\"E\n" +
+	"\rOperationList\x124\n" +
+	"\n" +
+	"operations\x18\x01 \x03(\v2\x14.onelog.v1.OperationR\n" +
+	"operations\"\x93\x01\n" +
 	"\bImported\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x1b\n" +
@@ -3067,7 +3130,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x11CONDITION_VERSION\x10\x03\x12\x13\n" +
 	"\x0fCONDITION_VALUE\x10\x04\x12\x18\n" +
 	"\x14CONDITION_VERSION_IN\x10\x05\x12\x1c\n" +
-	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\xe9\x01\n" +
+	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\x90\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -3076,7 +3139,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x18OPERATION_TYPE_INCREMENT\x10\x04\x12\x18\n" +
 	"\x14OPERATION_TYPE_CHECK\x10\x05\x12\x19\n" +
 	"\x15OPERATION_TYPE_APPEND\x10\x06\x12\x1a\n" +
-	"\x16OPERATION_TYPE_RESOLVE\x10\a*\x83\x01\n" +
+	"\x16OPERATION_TYPE_RESOLVE\x10\a\x12%\n" +
+	"!OPERATION_TYPE_PUT_WITH_ON_EXPIRY\x10\b*\x83\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1c\n" +
@@ -3151,7 +3215,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -3160,106 +3224,108 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 4: onelog.v1.ErrorCode
 	(RefusalReason)(0),           // 5: onelog.v1.RefusalReason
 	(*Operation)(nil),            // 6: onelog.v1.Operation
-	(*Imported)(nil),             // 7: onelog.v1.Imported
-	(*Session)(nil),              // 8: onelog.v1.Session
-	(*ShardTime)(nil),            // 9: onelog.v1.ShardTime
-	(*Idempotency)(nil),          // 10: onelog.v1.Idempotency
-	(*ScanRequest)(nil),          // 11: onelog.v1.ScanRequest
-	(*Request)(nil),              // 12: onelog.v1.Request
-	(*ImportPosition)(nil),       // 13: onelog.v1.ImportPosition
-	(*Error)(nil),                // 14: onelog.v1.Error
-	(*TimeEpoch)(nil),            // 15: onelog.v1.TimeEpoch
-	(*Result)(nil),               // 16: onelog.v1.Result
-	(*Response)(nil),             // 17: onelog.v1.Response
-	(*Resolution)(nil),           // 18: onelog.v1.Resolution
-	(*RequestBatch)(nil),         // 19: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 20: onelog.v1.ResponseBatch
-	(*Leadership)(nil),           // 21: onelog.v1.Leadership
-	(*GetRequest)(nil),           // 22: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 23: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 24: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 25: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 26: onelog.v1.CompareAndSetRequest
-	(*AppendRequest)(nil),        // 27: onelog.v1.AppendRequest
-	(*ResolveRequest)(nil),       // 28: onelog.v1.ResolveRequest
-	(*TransactRequest)(nil),      // 29: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 30: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 31: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 32: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 33: onelog.v1.Routing.Shard
+	(*OperationList)(nil),        // 7: onelog.v1.OperationList
+	(*Imported)(nil),             // 8: onelog.v1.Imported
+	(*Session)(nil),              // 9: onelog.v1.Session
+	(*ShardTime)(nil),            // 10: onelog.v1.ShardTime
+	(*Idempotency)(nil),          // 11: onelog.v1.Idempotency
+	(*ScanRequest)(nil),          // 12: onelog.v1.ScanRequest
+	(*Request)(nil),              // 13: onelog.v1.Request
+	(*ImportPosition)(nil),       // 14: onelog.v1.ImportPosition
+	(*Error)(nil),                // 15: onelog.v1.Error
+	(*TimeEpoch)(nil),            // 16: onelog.v1.TimeEpoch
+	(*Result)(nil),               // 17: onelog.v1.Result
+	(*Response)(nil),             // 18: onelog.v1.Response
+	(*Resolution)(nil),           // 19: onelog.v1.Resolution
+	(*RequestBatch)(nil),         // 20: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 21: onelog.v1.ResponseBatch
+	(*Leadership)(nil),           // 22: onelog.v1.Leadership
+	(*GetRequest)(nil),           // 23: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 24: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 25: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 26: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 27: onelog.v1.CompareAndSetRequest
+	(*AppendRequest)(nil),        // 28: onelog.v1.AppendRequest
+	(*ResolveRequest)(nil),       // 29: onelog.v1.ResolveRequest
+	(*TransactRequest)(nil),      // 30: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 31: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 32: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 33: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 34: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
 	1,  // 1: onelog.v1.Operation.condition:type_name -> onelog.v1.Condition
-	7,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
-	0,  // 3: onelog.v1.ScanRequest.consistency:type_name -> onelog.v1.Consistency
-	6,  // 4: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
-	11, // 5: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
-	8,  // 6: onelog.v1.Request.session:type_name -> onelog.v1.Session
-	10, // 7: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
-	0,  // 8: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
-	13, // 9: onelog.v1.Request.import_position:type_name -> onelog.v1.ImportPosition
-	4,  // 10: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
-	9,  // 11: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
-	5,  // 12: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
-	15, // 13: onelog.v1.Error.time_epoch:type_name -> onelog.v1.TimeEpoch
-	3,  // 14: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
-	16, // 15: onelog.v1.Response.results:type_name -> onelog.v1.Result
-	14, // 16: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	18, // 17: onelog.v1.Response.resolution:type_name -> onelog.v1.Resolution
-	3,  // 18: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
-	14, // 19: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
-	12, // 20: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	30, // 21: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
-	17, // 22: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	31, // 23: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
-	21, // 24: onelog.v1.ResponseBatch.leaders:type_name -> onelog.v1.Leadership
-	0,  // 25: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 26: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	10, // 27: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 28: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 29: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	10, // 30: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 31: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	10, // 32: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 33: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	10, // 34: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 35: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	10, // 36: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 37: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
-	10, // 38: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 39: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	10, // 40: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	8,  // 41: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	32, // 42: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	33, // 43: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	22, // 44: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	23, // 45: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	24, // 46: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	25, // 47: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	26, // 48: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	29, // 49: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	11, // 50: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	27, // 51: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
-	28, // 52: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
-	19, // 53: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	30, // 54: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	17, // 55: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	17, // 56: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	17, // 57: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	17, // 58: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	17, // 59: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	17, // 60: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	17, // 61: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	17, // 62: onelog.v1.KV.Append:output_type -> onelog.v1.Response
-	17, // 63: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
-	20, // 64: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	31, // 65: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	55, // [55:66] is the sub-list for method output_type
-	44, // [44:55] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
+	6,  // 3: onelog.v1.OperationList.operations:type_name -> onelog.v1.Operation
+	0,  // 4: onelog.v1.ScanRequest.consistency:type_name -> onelog.v1.Consistency
+	6,  // 5: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
+	12, // 6: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
+	9,  // 7: onelog.v1.Request.session:type_name -> onelog.v1.Session
+	11, // 8: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
+	0,  // 9: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
+	14, // 10: onelog.v1.Request.import_position:type_name -> onelog.v1.ImportPosition
+	4,  // 11: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
+	10, // 12: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
+	5,  // 13: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
+	16, // 14: onelog.v1.Error.time_epoch:type_name -> onelog.v1.TimeEpoch
+	3,  // 15: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
+	17, // 16: onelog.v1.Response.results:type_name -> onelog.v1.Result
+	15, // 17: onelog.v1.Response.error:type_name -> onelog.v1.Error
+	19, // 18: onelog.v1.Response.resolution:type_name -> onelog.v1.Resolution
+	3,  // 19: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
+	15, // 20: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
+	13, // 21: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	31, // 22: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
+	18, // 23: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	32, // 24: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
+	22, // 25: onelog.v1.ResponseBatch.leaders:type_name -> onelog.v1.Leadership
+	0,  // 26: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 27: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	11, // 28: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	9,  // 29: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 30: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	11, // 31: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	9,  // 32: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	11, // 33: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	9,  // 34: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	11, // 35: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	9,  // 36: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	11, // 37: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
+	9,  // 38: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
+	11, // 39: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
+	6,  // 40: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	11, // 41: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	9,  // 42: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	33, // 43: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	34, // 44: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	23, // 45: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	24, // 46: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	25, // 47: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	26, // 48: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	27, // 49: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	30, // 50: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	12, // 51: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	28, // 52: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
+	29, // 53: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
+	20, // 54: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	31, // 55: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	18, // 56: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	18, // 57: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	18, // 58: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	18, // 59: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	18, // 60: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	18, // 61: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	18, // 62: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	18, // 63: onelog.v1.KV.Append:output_type -> onelog.v1.Response
+	18, // 64: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
+	21, // 65: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	32, // 66: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	56, // [56:67] is the sub-list for method output_type
+	45, // [45:56] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -3268,8 +3334,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[19].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[20].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[20].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[21].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -3279,7 +3345,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -260,6 +260,7 @@ type Parameters struct {
 	Delta         *int64                `protobuf:"zigzag64,12,opt,name=delta,proto3,oneof" json:"delta,omitempty"`
 	Min           *int64                `protobuf:"zigzag64,13,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max           *int64                `protobuf:"zigzag64,14,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	OnExpiry      []*Operation          `protobuf:"bytes,17,rep,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +448,13 @@ func (x *Parameters) GetMax() int64 {
 	return 0
 }
 
+func (x *Parameters) GetOnExpiry() []*Operation {
+	if x != nil {
+		return x.OnExpiry
+	}
+	return nil
+}
+
 type isParameters_KeyEncoding interface {
 	isParameters_KeyEncoding()
 }
@@ -538,7 +546,7 @@ const file_onelog_json_v1_json_proto_rawDesc = "" +
 	"\x0fcompare_and_set\x18\x05 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\rcompareAndSet\x122\n" +
 	"\x05check\x18\x06 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x05check\x124\n" +
 	"\x06append\x18\a \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x06appendB\x06\n" +
-	"\x04type\"\xd8\x04\n" +
+	"\x04type\"\x90\x05\n" +
 	"\n" +
 	"Parameters\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x1f\n" +
@@ -560,7 +568,8 @@ const file_onelog_json_v1_json_proto_rawDesc = "" +
 	"\x15expected_value_base64\x18\v \x01(\fH\x02R\x13expectedValueBase64\x12\x19\n" +
 	"\x05delta\x18\f \x01(\x12H\x04R\x05delta\x88\x01\x01\x12\x15\n" +
 	"\x03min\x18\r \x01(\x12H\x05R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\x0e \x01(\x12H\x06R\x03max\x88\x01\x01B\x0e\n" +
+	"\x03max\x18\x0e \x01(\x12H\x06R\x03max\x88\x01\x01\x126\n" +
+	"\ton_expiry\x18\x11 \x03(\v2\x19.onelog.json.v1.OperationR\bonExpiryB\x0e\n" +
 	"\fkey_encodingB\x10\n" +
 	"\x0evalue_encodingB\n" +
 	"\n" +
@@ -597,11 +606,12 @@ var file_onelog_json_v1_json_proto_depIdxs = []int32{
 	2, // 5: onelog.json.v1.Operation.compare_and_set:type_name -> onelog.json.v1.Parameters
 	2, // 6: onelog.json.v1.Operation.check:type_name -> onelog.json.v1.Parameters
 	2, // 7: onelog.json.v1.Operation.append:type_name -> onelog.json.v1.Parameters
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1, // 8: onelog.json.v1.Parameters.on_expiry:type_name -> onelog.json.v1.Operation
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_onelog_json_v1_json_proto_init() }

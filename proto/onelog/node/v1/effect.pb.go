@@ -240,10 +240,10 @@ type RecordExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The deadline time at which the leader removes the record. The record itself has no expiry, so the engine keeps it.
 	DeadlineMs uint64 `protobuf:"varint,1,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	// Each is an onelog.v1.Operation that runs with that removal.
-	ExpiryOperations [][]byte `protobuf:"bytes,2,rep,name=expiry_operations,json=expiryOperations,proto3" json:"expiry_operations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An onelog.v1.OperationList that runs with that removal.
+	OnExpiry      []byte `protobuf:"bytes,2,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordExtension) Reset() {
@@ -283,9 +283,9 @@ func (x *RecordExtension) GetDeadlineMs() uint64 {
 	return 0
 }
 
-func (x *RecordExtension) GetExpiryOperations() [][]byte {
+func (x *RecordExtension) GetOnExpiry() []byte {
 	if x != nil {
-		return x.ExpiryOperations
+		return x.OnExpiry
 	}
 	return nil
 }
@@ -454,11 +454,11 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\x06deltas\x18\x02 \x03(\x12R\x06deltas\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x1b\n" +
-	"\tis_expiry\x18\x04 \x01(\bR\bisExpiry\"_\n" +
+	"\tis_expiry\x18\x04 \x01(\bR\bisExpiry\"O\n" +
 	"\x0fRecordExtension\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x04R\n" +
-	"deadlineMs\x12+\n" +
-	"\x11expiry_operations\x18\x02 \x03(\fR\x10expiryOperationsB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
+	"deadlineMs\x12\x1b\n" +
+	"\ton_expiry\x18\x02 \x01(\fR\bonExpiryB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
 
 var (
 	file_onelog_node_v1_effect_proto_rawDescOnce sync.Once

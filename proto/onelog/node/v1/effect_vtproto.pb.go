@@ -161,14 +161,10 @@ func (m *RecordExtension) CloneVT() *RecordExtension {
 	}
 	r := new(RecordExtension)
 	r.DeadlineMs = m.DeadlineMs
-	if rhs := m.ExpiryOperations; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.ExpiryOperations = tmpContainer
+	if rhs := m.OnExpiry; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OnExpiry = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -367,14 +363,8 @@ func (this *RecordExtension) EqualVT(that *RecordExtension) bool {
 	if this.DeadlineMs != that.DeadlineMs {
 		return false
 	}
-	if len(this.ExpiryOperations) != len(that.ExpiryOperations) {
+	if string(this.OnExpiry) != string(that.OnExpiry) {
 		return false
-	}
-	for i, vx := range this.ExpiryOperations {
-		vy := that.ExpiryOperations[i]
-		if string(vx) != string(vy) {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -744,14 +734,12 @@ func (m *RecordExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ExpiryOperations) > 0 {
-		for iNdEx := len(m.ExpiryOperations) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.ExpiryOperations[iNdEx])
-			copy(dAtA[i:], m.ExpiryOperations[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpiryOperations[iNdEx])))
-			i--
-			dAtA[i] = 0x12
-		}
+	if len(m.OnExpiry) > 0 {
+		i -= len(m.OnExpiry)
+		copy(dAtA[i:], m.OnExpiry)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnExpiry)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.DeadlineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineMs))
@@ -895,11 +883,9 @@ func (m *RecordExtension) SizeVT() (n int) {
 	if m.DeadlineMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineMs))
 	}
-	if len(m.ExpiryOperations) > 0 {
-		for _, b := range m.ExpiryOperations {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	l = len(m.OnExpiry)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1734,7 +1720,7 @@ func (m *RecordExtension) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryOperations", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OnExpiry", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -1761,8 +1747,10 @@ func (m *RecordExtension) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ExpiryOperations = append(m.ExpiryOperations, make([]byte, postIndex-iNdEx))
-			copy(m.ExpiryOperations[len(m.ExpiryOperations)-1], dAtA[iNdEx:postIndex])
+			m.OnExpiry = append(m.OnExpiry[:0], dAtA[iNdEx:postIndex]...)
+			if m.OnExpiry == nil {
+				m.OnExpiry = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2603,7 +2591,7 @@ func (m *RecordExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryOperations", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OnExpiry", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2630,7 +2618,7 @@ func (m *RecordExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ExpiryOperations = append(m.ExpiryOperations, dAtA[iNdEx:postIndex])
+			m.OnExpiry = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

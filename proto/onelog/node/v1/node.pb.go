@@ -1349,8 +1349,10 @@ type AppliedState struct {
 	// The cut number of the last applied entry. This and the next two need format version 5.
 	CutNumber uint64 `protobuf:"varint,80,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
 	// Ordered by id, and by attempt_id.
-	Intents       []*Intent   `protobuf:"bytes,81,rep,name=intents,proto3" json:"intents,omitempty"`
-	Decisions     []*Decision `protobuf:"bytes,82,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Intents   []*Intent   `protobuf:"bytes,81,rep,name=intents,proto3" json:"intents,omitempty"`
+	Decisions []*Decision `protobuf:"bytes,82,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// The start of the engine keys of the shard's timers, or empty if it has never had one. Format version 5.
+	TimerPrefix   []byte `protobuf:"bytes,90,opt,name=timer_prefix,json=timerPrefix,proto3" json:"timer_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1523,13 @@ func (x *AppliedState) GetIntents() []*Intent {
 func (x *AppliedState) GetDecisions() []*Decision {
 	if x != nil {
 		return x.Decisions
+	}
+	return nil
+}
+
+func (x *AppliedState) GetTimerPrefix() []byte {
+	if x != nil {
+		return x.TimerPrefix
 	}
 	return nil
 }
@@ -1910,9 +1919,11 @@ type ReplicaStatus struct {
 	// What the replica cannot read until it is repaired. Without a membership, it has not loaded its state.
 	Damage string `protobuf:"bytes,40,opt,name=damage,proto3" json:"damage,omitempty"`
 	// The shard refuses writes that add data, because no live majority has disk space.
-	LacksSpace    bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksSpace bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	// Leader only: the key of a record that stays after its expiry, because its on_expiry cannot apply.
+	BlockedExpiryKey []byte `protobuf:"bytes,90,opt,name=blocked_expiry_key,json=blockedExpiryKey,proto3" json:"blocked_expiry_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2132,6 +2143,13 @@ func (x *ReplicaStatus) GetLacksSpace() bool {
 		return x.LacksSpace
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetBlockedExpiryKey() []byte {
+	if x != nil {
+		return x.BlockedExpiryKey
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -4319,7 +4337,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x82\a\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa5\a\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4346,7 +4364,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"cut_number\x18P \x01(\x04R\tcutNumber\x120\n" +
 	"\aintents\x18Q \x03(\v2\x16.onelog.node.v1.IntentR\aintents\x126\n" +
-	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisionsJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +
+	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisions\x12!\n" +
+	"\ftimer_prefix\x18Z \x01(\fR\vtimerPrefixJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -4369,7 +4388,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\x84\b\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xb2\b\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4409,7 +4428,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"divergence\x12\x16\n" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
-	"lacksSpaceJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xd3\v\n" +
+	"lacksSpace\x12,\n" +
+	"\x12blocked_expiry_key\x18Z \x01(\fR\x10blockedExpiryKeyJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xd3\v\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +

@@ -1,0 +1,230 @@
+package kv
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const refundKey = "{p}/balance"
+
+func buildHold(t require.TestingT, key string, ttlMs uint64, refund int64) *onelogv1.Request {
+	message := buildPut(key, []byte("0"), ttlMs)
+	require.Nil(t, request.SetOnExpiry(message.Operations[0], []*onelogv1.Operation{{Type: request.Increment, Key: []byte(refundKey), Delta: refund}}))
+	return message
+}
+
+func (s *testShard) readRecord(key string) *onelogv1.Result {
+	return s.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{buildGet(key)}}).Results[0]
+}
+
+// listRecords returns the applied records.
+func (s *testShard) listRecords() mapEngine {
+	records := mapEngine{}
+	for key, record := range s.engine {
+		records[key] = record
+	}
+	tables := s.state.GetMemtables()
+	for index := len(tables) - 1; index >= 0; index-- {
+		if tables[index] != nil {
+			for key, record := range tables[index].ListEntries() {
+				records[string(key)] = append([]byte{}, record...)
+			}
+		}
+	}
+	return records
+}
+
+// scanTimers returns nil unless a sweep is due.
+func (s *testShard) scanTimers() *Task {
+	if !s.state.HasTimers() || !s.evaluator.IsSweepDue(s.now) {
+		return nil
+	}
+	task, view := &Task{}, &boundedView{records: s.listRecords()}
+	s.evaluator.BeginSweep(task, s.now)
+	view.lower, view.upper = task.GetScanBounds()
+	_, _, err := task.ScanRecords(view, s.state.time, s.now)
+	require.NoError(s.t, err)
+	return task
+}
+
+// resumeSweep reports whether the sweep has ended.
+func (s *testShard) resumeSweep(task *Task) bool {
+	if !s.evaluator.ExpireRecords(task, s.now, &s.scratch) {
+		s.fetchRecords(task)
+		return false
+	}
+	s.evaluator.FinishSweep(task)
+	return true
+}
+
+func (s *testShard) sweepAll() {
+	s.applyAll()
+	for task := s.scanTimers(); task != nil; task = s.scanTimers() {
+		for isDone := false; !isDone; {
+			isDone = s.resumeSweep(task)
+		}
+		s.applyAll()
+	}
+}
+
+func TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline(t *testing.T) {
+	shard := newTestShard(t)
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Increment, Key: []byte("{p}/hold"), Delta: 1}}})
+	shard.flushAll()
+	shard.now += 99
+	shard.sweepAll()
+	require.EqualValues(t, 1100, shard.readRecord("{p}/hold").ExpiresAtMs)
+	shard.now++
+	message := &onelogv1.Request{Operations: []*onelogv1.Operation{buildGet(refundKey), buildGet("{p}/hold")}}
+	task := newTask(message)
+	_, status := shard.state.ReadRecords(task, shard.now, &shard.scratch)
+	for status == ReadNeedsFetch {
+		shard.fetchRecords(task)
+		_, status = shard.state.ReadRecords(task, shard.now, &shard.scratch)
+	}
+	require.Equal(t, ReadNeedsExpiry, status)
+	results := shard.executeRequest(message).Results
+	require.Equal(t, "25", string(results[0].Value))
+	require.Zero(t, results[1].Version)
+	shard.sweepAll()
+	require.Equal(t, "25", string(shard.readRecord(refundKey).Value))
+}
+
+func TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply(t *testing.T) {
+	shard := newTestShard(t)
+	shard.executeRequest(buildPut(refundKey, []byte("text"), 0))
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.now += 100
+	shard.sweepAll()
+	require.Equal(t, "{p}/hold", string(shard.evaluator.GetBlockedExpiryKey()))
+	require.NotZero(t, shard.readRecord("{p}/hold").Version)
+
+	shard.executeRequest(buildPut(refundKey, []byte("1"), 0))
+	shard.flushAll()
+	shard.restartShard()
+	shard.now += expiryRetryIntervalMs
+	shard.sweepAll()
+	require.Equal(t, "26", string(shard.readRecord(refundKey).Value))
+}
+
+func TestOnExpiry_KeepsATimerWhenTheTimeFallsDuringItsSweep(t *testing.T) {
+	shard := newTestShard(t)
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.applyAll()
+	shard.now += 100
+	sweep := shard.scanTimers()
+	shard.now--
+	require.True(t, shard.resumeSweep(sweep))
+	shard.now++
+	shard.sweepAll()
+	require.Equal(t, "25", string(shard.readRecord(refundKey).Value))
+}
+
+func TestOnExpiry_IgnoresTheTimerOfAReplacedRecord(t *testing.T) {
+	shard := newTestShard(t)
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.executeRequest(buildHold(t, "{p}/hold", 200, 7))
+	shard.now += 100
+	shard.sweepAll()
+	require.NotZero(t, shard.readRecord("{p}/hold").Version)
+	require.Zero(t, shard.readRecord(refundKey).Version)
+}
+
+func TestOnExpiry_RunsTheOperationsOfTheRecordThatReplacedOneDuringAFetch(t *testing.T) {
+	shard := newTestShard(t)
+	shard.scratch.MayContain = nil
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.applyAll()
+	shard.now += 100
+	sweep := shard.scanTimers()
+	require.False(t, shard.resumeSweep(sweep))
+	shard.executeRequest(buildHold(t, "{p}/hold", 1, 7))
+	shard.now++
+	for isDone := false; !isDone; {
+		isDone = shard.resumeSweep(sweep)
+	}
+	require.Equal(t, "7", string(shard.readRecord(refundKey).Value))
+}
+
+func TestOnExpiry_IsPartOfTheFingerprint(t *testing.T) {
+	var scratch Scratch
+	require.NotEqual(t, computeFingerprint(buildHold(t, "{p}", 1, 1).Operations, &scratch), computeFingerprint(buildHold(t, "{p}", 1, 2).Operations, &scratch))
+}
+
+// Each hold refunds another power of two, so the balance shows which have run, and how often.
+func TestOnExpiry_RunsOnceUnlessItsRecordIsReplacedOrDeleted(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		type hold struct {
+			refund   int64
+			deadline uint64
+		}
+		shard, holds, nextRefund, expectedBalance := newTestShard(t), map[string]hold{}, int64(1), int64(0)
+		var sweep *Task
+		drawKey := func(t *rapid.T) string { return fmt.Sprint("{p}/hold/", rapid.IntRange(0, 3).Draw(t, "key")) }
+		readBalance := func() int64 {
+			return shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Increment, Key: []byte(refundKey)}}}).Results[0].Counter
+		}
+		// A write without a condition cancels a due hold that has not run.
+		endHold := func(key string) {
+			if ended := holds[key]; readBalance()&ended.refund != 0 {
+				expectedBalance += ended.refund
+			}
+			delete(holds, key)
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"hold": func(t *rapid.T) {
+				if key, ttlMs := drawKey(t), rapid.Uint64Range(1, 3).Draw(t, "ttl")*10; nextRefund < 1<<60 {
+					endHold(key)
+					shard.executeRequest(buildHold(t, key, ttlMs, nextRefund))
+					holds[key], nextRefund = hold{nextRefund, shard.now + ttlMs}, 2*nextRefund
+				}
+			},
+			"replace": func(t *rapid.T) {
+				key := drawKey(t)
+				endHold(key)
+				shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: rapid.SampledFrom([]onelogv1.OperationType{request.Put, request.Delete}).Draw(t, "type"), Key: []byte(key)}}})
+			},
+			"read": func(t *rapid.T) {
+				key := drawKey(t)
+				if current, found := holds[key]; found {
+					isDue := current.deadline <= shard.now
+					require.Equal(t, isDue, shard.readRecord(key).Version == 0)
+					require.Equal(t, isDue, readBalance()&current.refund != 0)
+				}
+			},
+			"sweep": func(*rapid.T) {
+				if sweep == nil {
+					sweep = shard.scanTimers()
+				} else if shard.resumeSweep(sweep) {
+					sweep = nil
+				}
+			},
+			"clock": func(t *rapid.T) { shard.now += rapid.Uint64Range(1, 2).Draw(t, "step") * 10 },
+			"seal":  func(*rapid.T) { shard.sealEntry() },
+			"apply": func(*rapid.T) { shard.applyAll() },
+			"flush": func(*rapid.T) { shard.advanceFlush() },
+			"restart": func(*rapid.T) {
+				shard.applyAll()
+				shard.restartShard()
+				sweep = nil
+			},
+		})
+		shard.now += 100
+		shard.sweepAll()
+		for _, remaining := range holds {
+			expectedBalance += remaining.refund
+		}
+		require.Equal(t, expectedBalance, readBalance())
+		for key, record := range shard.listRecords() {
+			require.False(t, keyspace.GetKind([]byte(key)) == keyspace.KindTimer && len(record) > 0, "timer %q remains", key)
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/wire"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// The engine key of a timer is the shard's timer prefix, a big-endian time, and from timerKeyOffset on a user key.
+	timerKeyOffset = keyspace.PrefixSize + 8
+	// expiryRetryIntervalMs separates the attempts of an on_expiry that fails.
+	expiryRetryIntervalMs = 5000
+)
+
+// sweepState is the position of a leader in the shard's timers. A timer is a record that asks the leader to
+// examine a key at a time. It is harmless if the key has changed, so no write of that key has to find it.
+//
+// Invariant: each timer that the term has not ended is at or after position, or is covered by State.firstNewTimerMs,
+// or is not applied yet. A term begins at the first key, because the entries that ended timers before may be lost.
+type sweepState struct {
+	// position is a timer's engine key without the prefix, or nil before the first sweep.
+	position   []byte
+	blockedKey []byte
+}
+
+// sweepRange is the engine keys [lower, upper) of one sweep, which ends the timers up to now.
+type sweepRange struct {
+	lower, upper []byte
+	now          uint64
+	// nextPosition is set by scanTimers.
+	nextPosition []byte
+}
+
+func encodeTimerTime(timeMs uint64) []byte { return binary.BigEndian.AppendUint64(nil, timeMs) }
+
+func getTimerTime(timerKey []byte) uint64 {
+	return binary.BigEndian.Uint64(timerKey[keyspace.PrefixSize:])
+}
+
+// startTimer accompanies the put of a record with on_expiry.
+func (e *Evaluator) startTimer(task *Task, key []byte, record keyspace.Record, scratch *Scratch) {
+	deadline := decodeExtension(record).DeadlineMs
+	e.lastExpiry = max(e.lastExpiry, deadline)
+	e.logTimer(task.timerSlot, deadline, key, scratch)
+}
+
+func (e *Evaluator) logTimer(slot uint16, timeMs uint64, key []byte, scratch *Scratch) {
+	scratch.key = append(binary.BigEndian.AppendUint64(keyspace.AppendKey(scratch.key[:0], slot, keyspace.KindTimer, nil), timeMs), key...)
+	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1})
+	e.logRecord(scratch)
+}
+
+// endTimer deletes a timer whose key was examined at now, and starts another if its record is blocked.
+func (e *Evaluator) endTimer(timerKey []byte, isBlocked bool, now uint64, scratch *Scratch) {
+	if timeMs := getTimerTime(timerKey); timeMs > now {
+		// The time has fallen since the sweep began.
+		e.state.coverTimer(timeMs)
+		return
+	}
+	e.OpenEntry(now)
+	scratch.key, scratch.record = append(scratch.key[:0], timerKey...), scratch.record[:0]
+	e.logRecord(scratch)
+	if isBlocked {
+		// The rounding merges the timers of one key.
+		retryTimeMs := (now/expiryRetryIntervalMs + 1) * expiryRetryIntervalMs
+		e.logTimer(binary.BigEndian.Uint16(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
+	}
+}
+
+func (s *State) applyTimer(timerKey []byte) error {
+	if len(timerKey) <= timerKeyOffset {
+		return fmt.Errorf("timer key has %d bytes, expected more than %d: %w", len(timerKey), timerKeyOffset, wire.ErrMalformed)
+	}
+	if len(s.timerPrefix) == 0 {
+		s.timerPrefix = bytes.Clone(timerKey[:keyspace.PrefixSize])
+	}
+	timeMs := getTimerTime(timerKey)
+	s.coverTimer(timeMs)
+	if timeMs > s.time.Deadline {
+		s.expiries.addExpiry(timeMs)
+	}
+	return nil
+}
+
+func (s *State) coverTimer(timeMs uint64) {
+	s.firstNewTimerMs = min(cmp.Or(s.firstNewTimerMs, timeMs), timeMs)
+}
+
+// HasTimers reports whether the shard has ever had a record with on_expiry.
+func (s *State) HasTimers() bool { return len(s.timerPrefix) > 0 }
+
+// BeginSweep prepares a zero task as a scan of the timers, right after IsSweepDue. The caller
+// takes the task's view before it applies another entry, and runs one sweep at a time.
+func (e *Evaluator) BeginSweep(task *Task, now uint64) {
+	prefix := e.state.timerPrefix
+	task.Request = &onelogv1.Request{Scan: &onelogv1.ScanRequest{}}
+	task.expiries = &expiryWork{sweep: &sweepRange{
+		lower: slices.Concat(prefix, e.timers.position), upper: slices.Concat(prefix, encodeTimerTime(math.MaxUint64)), now: now,
+	}}
+}
+
+// IsSweepDue reports whether a timer may be due at now. No sweep may be in progress.
+func (e *Evaluator) IsSweepDue(now uint64) bool {
+	if e.timers.position == nil {
+		e.timers.position = encodeTimerTime(0)
+	}
+	if timeMs := e.state.firstNewTimerMs; timeMs != 0 && timeMs <= binary.BigEndian.Uint64(e.timers.position) {
+		e.timers.position = encodeTimerTime(timeMs)
+	}
+	e.state.firstNewTimerMs = 0
+	return binary.BigEndian.Uint64(e.timers.position) <= now
+}
+
+// FinishSweep follows the ExpireRecords that has left no record of a sweep.
+func (e *Evaluator) FinishSweep(task *Task) { e.timers.position = task.expiries.sweep.nextPosition }
+
+// IsSweep reports whether the task comes from BeginSweep.
+func (t *Task) IsSweep() bool { return t.expiries != nil && t.expiries.sweep != nil }
+
+// scanTimers makes the keys of the first due timers pending. It runs outside the worker.
+func (w *expiryWork) scanTimers(view RecordWalker, shardTime shardtime.Time) error {
+	nextKey := w.sweep.upper
+	lastKey, err := view.WalkStep(shardTime, func(key, _ []byte) bool {
+		timerKey := bytes.Clone(key)
+		if getTimerTime(timerKey) > w.sweep.now || len(w.pending) == maxExpiryCount {
+			nextKey = timerKey
+			return false
+		}
+		w.pending = append(w.pending, newExpiryTask(timerKey[timerKeyOffset:], timerKey))
+		return true
+	})
+	if lastKey != nil {
+		nextKey = slices.Concat(lastKey, []byte{0})
+	}
+	w.sweep.nextPosition = nextKey[keyspace.PrefixSize:]
+	return err
+}

@@ -1,0 +1,26 @@
+---
+kind: decision
+area: api
+status: current
+---
+# Operations at expiry
+
+**Problem.** An expired hold kept its money, because the engine drops an expired record without a log entry.
+
+## Decisions
+
+| Part | Choice | Rejected |
+|---|---|---|
+| Timers | In the shard's first slot, so one scan finds all that are due. A change of the shard count has to move them, and each has its record's key | Per slot: up to 65,535 seeks per sweep |
+| Stale timers | A timer only asks the leader to examine a key | A timer that names a version, as first planned: an increment of the record would need a new timer, and a sweep that had seen the old one would delete it |
+| Shards without timers | One field of the applied state | A scan at each election, for all 1,500 shards |
+| A request that reads a due record | The evaluator runs the expiry first, in the same entry | Waiting for the sweep, which can be a second away |
+| The wire format | Its own operation type, and an encoded list | A field of a put: `9b471f3` would store the hold and drop its refund. A repeated message: the count of operations before decoding would have to descend into every operation |
+| Failure | The record stays, and its timer moves 5 s ahead | Retrying in place, which would stop all later timers |
+
+An import would have lost money. A due hold runs at once, and the line of its balance could overwrite the refund. So an export puts such a record
+after the keys that it changes, and a batch of an import writes it last. The export holds those lines in memory until the end of their slot.
+
+## Not built
+
+Overdue operations do not wait for an operator after a restore or `recover`. No alert reports a blocked record, and `chaos` and `bench` take no holds.

@@ -1,0 +1,57 @@
+package main
+
+func init() { mutations = append(mutations, onExpiryMutations...) }
+
+// onExpiryMutations each break one rule of the operations at expiry.
+var onExpiryMutations = []mutation{
+	{
+		name:         "on_expiry_runs_at_timer_of_replaced_record",
+		replacements: []replacement{{"internal/kv/expiry.go", "if isDue(current, now) {", "if len(current.Extension) > 0 {"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_IgnoresTheTimerOfAReplacedRecord"}},
+	},
+	{
+		name:         "on_expiry_waits_for_sweep",
+		replacements: []replacement{{"internal/kv/evaluator.go", "for scratch.hasExtension &&", "for false &&"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline"}},
+	},
+	{
+		name:         "on_expiry_of_replaced_record_runs",
+		replacements: []replacement{{"internal/kv/expiry.go", "task.version != current.Version", "task.version == 0"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsTheOperationsOfTheRecordThatReplacedOneDuringAFetch"}},
+	},
+	{
+		name:         "on_expiry_is_lost_by_increment",
+		replacements: []replacement{{"internal/kv/execute.go", ", Extension: current.Extension}", "}"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline"}},
+	},
+	{
+		name:         "on_expiry_timers_are_lost_by_restart",
+		replacements: []replacement{{"internal/kv/state.go", "applied.TimerPrefix,", "nil,"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply"}},
+	},
+	{
+		name:         "on_expiry_timer_ends_before_its_time",
+		replacements: []replacement{{"internal/kv/timer.go", "timeMs > now {", "false {"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_KeepsATimerWhenTheTimeFallsDuringItsSweep"}},
+	},
+	{
+		name:         "on_expiry_is_not_retried",
+		replacements: []replacement{{"internal/kv/timer.go", "if isBlocked {", "if false {"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply"}},
+	},
+	{
+		name:         "on_expiry_keeps_its_record",
+		replacements: []replacement{{"internal/kv/expiry.go", "Type: request.Delete,", "Type: request.Check,"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline"}},
+	},
+	{
+		name:         "on_expiry_needs_no_permission",
+		replacements: []replacement{{"internal/server/security/principal.go", "len(operation.OnExpiry) > 0", "false"}},
+		tests:        []testName{{"test/api", "TestSecurity"}},
+	},
+	{
+		name:         "on_expiry_overtakes_imported_line",
+		replacements: []replacement{{"internal/backup/bulk/lane.go", "{batch, dependents}", "{append(batch, dependents...)}"}},
+		tests:        []testName{{"internal/backup/bulk", "TestLane_WritesARecordWithOnExpiryAfterTheLinesBeforeIt"}},
+	},
+}
