@@ -51,11 +51,15 @@ func (l *link) shedCall(isRead bool) (isShed bool) {
 	}
 	s := l.getShedder(isRead)
 	permille := s.permille.Load()
-	if permille == 0 || rand.Uint32N(1000) >= permille {
+	if permille == 0 {
 		return false
 	}
 	// A node that owes responses will renew the ratio, and needs it most when they are late.
 	if l.inFlight.count.Load() == 0 && l.router.getNow() >= time.Duration(l.shedExpiresAt.Load()) {
+		s.permille.CompareAndSwap(permille, 0)
+		return false
+	}
+	if rand.Uint32N(1000) >= permille {
 		return false
 	}
 	s.unreportedCount.Add(1)
