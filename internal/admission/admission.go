@@ -1,5 +1,5 @@
-// Package admission bounds the queueing delay of a shard's requests. Leaders use it, and so do
-// clients, because most of an overloaded node's queue is in front of it. See journal/overload.md.
+// Package admission bounds the queueing delay of requests. A Controller does so for a node. Leaders and clients
+// apply a Limiter to a single hot shard. See journal/node-admission.md and journal/overload-delay.md.
 package admission
 
 import (
