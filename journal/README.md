@@ -55,6 +55,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | monitoring | [The server's log output](log-output.md) | current |
 | monitoring | [Metrics and the status page](observability.md) | current |
 | node | [The division of `node`](node-packages.md) | current |
+| overload | [One admission controller per node, and a ratio for its clients](node-admission.md) | current |
 | overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
 | overload | [Overload: bounding the queue by its own speed](overload.md) | current |
 | overload | [Memory and connections of clients](request-memory.md) | current |
