@@ -50,9 +50,14 @@ An export cannot write a line before the cut, because any record may still chang
   A simulation lost one shard's log four times in a row. The command now reports its indexes, and a node keeps the unread entries within the retention
   budget. A flag per shard, as for followers, would have grown every log to that budget in each backup.
 - That the log need not be copied between the attempts of a cut. With backoff, those take seconds.
+- That any cluster with several shards tests a cut. The shards of one copyset share a leader, on which both steps are nearly atomic, and three
+  mutations went undetected. The tests now have two copysets.
 
 ## Checks
 
 Clients increment one counter per shard in turn, and others copy a counter across shards after stale, follower and linearizable reads. Each backup must
 be a prefix of each chain. The simulation checks that under the random faults, with interrupted and resumed backups, and a test on real processes kills a node
 during a backup. `test/mutation/cut.go` has the mutations.
+
+One run on three nodes with 1,500 shards and 5,000 writes/s, on a machine with other load, took 10 s for a backup of 226,000 records and 10 s for an export.
+No write failed, and the slowest of the run took 204 ms. Neither command was run at the size or the rate of the fleet.

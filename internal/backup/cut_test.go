@@ -76,7 +76,8 @@ func requireChainPrefixes(t *testing.T, export string, minCount int64) {
 
 func TestBackupAndExport_AreAPrefixOfTheHistoryWhileALeaderDies(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 12, ServerArguments: []string{"--snapshot-rate", "4MiB"}})
+	// Two copysets have different leaders.
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 6, ReplicaCount: 3, ShardCount: 12, ServerArguments: []string{"--snapshot-rate", "4MiB"}})
 	writer := c.NewClient()
 	putLargeValues(t, writer, 16)
 	_, err := writer.Put(devtest.NewContext(t), "other", nil, client.WithIdempotencyKey("chain/"))
@@ -95,7 +96,7 @@ func TestBackupAndExport_AreAPrefixOfTheHistoryWhileALeaderDies(t *testing.T) {
 	require.Len(t, entries, 1, "the scratch directory remains")
 
 	minCount, directory := acknowledgedCount.Load(), filepath.Join(t.TempDir(), "backup")
-	finished := make(chan error, 1)
+	leaderID, finished := c.WaitHealthy().Shards[1].LeaderNodeID, make(chan error, 1)
 	go func() {
 		_, diagnostics, err := c.RunCommand("backup", directory)
 		if err != nil {
@@ -107,7 +108,7 @@ func TestBackupAndExport_AreAPrefixOfTheHistoryWhileALeaderDies(t *testing.T) {
 		paths, _ := filepath.Glob(filepath.Join(directory, "*.snapshot"))
 		return len(paths) > 0
 	})
-	require.NoError(t, c.Kill(2))
+	require.NoError(t, c.Kill(leaderID))
 	require.NoError(t, <-finished)
 	stopChains()
 	restored := c.StartEmptyNodes(1)

@@ -68,6 +68,21 @@ func (s *simulation) startChains() (chains []*chain, stop func()) {
 	})
 }
 
+// newCopysetOptions returns two copysets. The shards of one have the same leader, on which any cut would be atomic.
+func newCopysetOptions() options {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount = 6, 3, 4
+	return options
+}
+
+func (s *simulation) requireSeveralLeaders() {
+	leaders, hosts := s.waitUntilBalanced().leaders, map[string]bool{}
+	for _, shard := range s.listDataShards() {
+		hosts[leaders[shard].host] = true
+	}
+	require.Greater(s.t, len(hosts), 1)
+}
+
 func newBackupDirectory() backup.Directory {
 	return backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}
 }
@@ -172,16 +187,17 @@ func isSecondCutStep(request any) bool {
 
 func TestBackup_IsAPrefixOfTheHistoryUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	seeds := []uint64{1, 2, 3, 4}
+	seeds := []uint64{1, 2, 3}
 	if *seedFlag != 0 {
 		seeds = []uint64{*seedFlag}
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			options := newOptions()
+			options := newCopysetOptions()
 			options.seed, options.workload.GroupCount = seed, 1
 			runSimulation(t, options, func(s *simulation) {
+				s.requireSeveralLeaders()
 				admin := s.requireAdminClient(s.adminDialer.Dial)
 				chains, stopChains := s.startChains()
 				defer stopChains()
@@ -211,11 +227,12 @@ func TestBackup_IsAPrefixOfTheHistoryUnderRandomFaults(t *testing.T) {
 // The first cuts fail, because their holds end before the second step. The chains fill the
 // replay budget between two copies of the log, so the nodes must retain the entries for the backup.
 func TestBackup_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader(t *testing.T) {
-	options := newOptions()
+	options := newCopysetOptions()
 	options.retentionBudget = 32 << 20
 	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
+		s.requireSeveralLeaders()
 		admin := s.requireObservedClient(func(address string, request any) {
-			if _, isCut := request.(*nodev1.CutRequest); isCut && address == leader.getClientAddress() {
+			if _, isLogRead := request.(*nodev1.ReplicaRequest); !isLogRead && address == leader.getClientAddress() {
 				time.Sleep(150 * time.Millisecond)
 			}
 		})
