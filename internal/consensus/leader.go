@@ -22,7 +22,7 @@ type leadership struct {
 	firstIndex uint64
 	// mayCommit is set when an acknowledgement is beyond the commit index.
 	mayCommit bool
-	// overdueTicks counts the heartbeats since the last check of the quorum.
+	// overdueTicks counts the ticks with an overdue answer since the last check of the quorum.
 	overdueTicks int
 
 	// finishChange is not nil while a membership change is proposed.
@@ -111,7 +111,9 @@ func (g *Group) storeChangeCommit() {
 }
 
 // tickLeader sends heartbeats only when something is overdue, so neither an
-// idle shard nor a busy one pays for them.
+// idle shard nor a busy one pays for them. A stalled follower has rarely lost a message. It is
+// usually overloaded, in all its shards at once, so beyond retryTicks a stall causes only
+// two heartbeats per check of the quorum, which the other followers must answer.
 func (g *Group) tickLeader() (busy bool) {
 	l := g.leader
 	idle := g.log.lastIndex == l.tickLastIndex
@@ -124,7 +126,7 @@ func (g *Group) tickLeader() (busy bool) {
 		g.sendConfirmations(true)
 	}
 	g.rankFollowers()
-	announcement := g.newStreamRecord(nil)
+	announcement, hasStall := g.newStreamRecord(nil), false
 	for index := range g.members {
 		follower := &g.members[index]
 		follower.snapshotDelay = max(follower.snapshotDelay-1, 0)
@@ -132,7 +134,13 @@ func (g *Group) tickLeader() (busy bool) {
 			continue
 		}
 		stalled, lacksCommit := follower.Match < l.tickLastIndex && !follower.advanced, idle && follower.commitIndex < g.hardState.Commit
-		overdue = overdue || stalled || (lacksCommit && (follower.awaitsCommit || !g.streamRecord(index, &announcement)))
+		if follower.stalledTicks++; follower.advanced || !stalled && !lacksCommit {
+			follower.stalledTicks = 0
+		}
+		hasStall = hasStall || stalled || lacksCommit && follower.awaitsCommit
+		announcesCommit := lacksCommit && follower.stalledTicks < retryTicks
+		overdue = overdue || follower.stalledTicks == retryTicks ||
+			(announcesCommit && (follower.awaitsCommit || !g.streamRecord(index, &announcement)))
 		busy = busy || lacksCommit || follower.Match < g.log.lastIndex
 		follower.awaitsCommit = lacksCommit
 		follower.advanced = false
@@ -140,12 +148,14 @@ func (g *Group) tickLeader() (busy bool) {
 	l.tickLastIndex, l.tickRound = g.log.lastIndex, l.round
 	busy = g.tickSightingPoll() || busy
 	busy = g.tickTransfer() || busy || overdue || !idle || l.confirmations.GetCount() > 0
-	if overdue {
+	if overdue || hasStall {
 		if l.overdueTicks = (l.overdueTicks + 1) % stableTicks; l.overdueTicks == 0 && !g.checkQuorum() {
 			g.stepDown()
 			g.scheduleCampaign()
 		}
-		g.broadcastHeartbeat()
+		if overdue || l.overdueTicks%(stableTicks/2) == 1 {
+			g.broadcastHeartbeat()
+		}
 	}
 	return busy
 }

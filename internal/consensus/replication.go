@@ -24,6 +24,8 @@ type progress struct {
 	sentRound, confirmedRound uint64
 	// advanced is set if Match grew since the last tick.
 	advanced bool
+	// stalledTicks counts the consecutive ticks in which Match did not grow, and the member lacked an entry or the commit index.
+	stalledTicks int
 	// isLazy is set while a majority of faster voters commits without this one.
 	isLazy bool
 	// awaitsCommit is set if the last tick announced the commit index.

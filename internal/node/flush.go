@@ -233,6 +233,7 @@ func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 			s.logger.Error("flush failed; retrying", "error", err)
 		}
 	}
+	flushedIndexes := make(map[uint32]uint64, len(flushes))
 	for _, flush := range flushes {
 		hosted, state := flush.hosted, &flush.hosted.flush
 		if state.done, state.retryTime = nil, 0; err != nil {
@@ -243,8 +244,11 @@ func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 		f.releaseUsage(hosted)
 		state.flushedIndex, state.flushedBytes, state.request, state.isStalled = state.request.State.Index, state.frozenBytes, nil, false
 		hosted.GetState().DropFrozen()
-		s.log.SetFlushedIndex(hosted.GetShard(), state.flushedIndex)
+		flushedIndexes[hosted.GetShard()] = state.flushedIndex
 		f.updateUsage(hosted)
+	}
+	if err == nil {
+		s.log.SetFlushedIndexes(flushedIndexes)
 	}
 	for _, hosted := range w.replicas {
 		f.hasLargeShard = f.hasLargeShard || f.isLarge(hosted.flush.usage)

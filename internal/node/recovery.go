@@ -60,6 +60,7 @@ func (s *store) recoverReplicas() error {
 			s.log.SetFlushedIndex(shard, min(stored.HardState.Commit, applied.Index))
 		}
 	}
+	s.log.SetFlushedIndexes(flushedIndexes)
 	if err := s.engine.StorePositions(); err != nil {
 		return fmt.Errorf("store the positions of the tables: %w", err)
 	}
@@ -91,7 +92,8 @@ func (s *store) recoverReplicas() error {
 	return nil
 }
 
-// loadReplica adds the replica that has the engine's state. If it keeps its log, the caller replays the later entries.
+// loadReplica adds the replica that has the engine's state.
+// If it keeps its log, the caller sets the log's flushed index and replays the later entries.
 func (w *worker) loadReplica(shard uint32, applied *nodev1.AppliedState, stored logstore.ShardLog) (_ *hostedReplica, keepsLog bool, _ error) {
 	switch {
 	case stored.ReplicaID < applied.ReplicaId:
@@ -103,7 +105,6 @@ func (w *worker) loadReplica(shard uint32, applied *nodev1.AppliedState, stored 
 		stored = w.resetLog(shard, applied, stored.HardState)
 	default:
 		keepsLog = true
-		w.store.log.SetFlushedIndex(shard, applied.Index)
 	}
 	hosted, err := w.addReplica(shard, applied, stored)
 	return hosted, keepsLog, err

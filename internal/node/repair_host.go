@@ -119,7 +119,10 @@ func (h repairHost) LoadReplica(
 			return struct{}{}, fmt.Errorf("the replica of shard %d was replaced", shard)
 		}
 		delete(w.unloaded, shard)
-		hosted, _, err := w.loadReplica(shard, state, w.store.log.GetShards()[shard])
+		hosted, keepsLog, err := w.loadReplica(shard, state, w.store.log.GetShards()[shard])
+		if keepsLog {
+			w.store.log.SetFlushedIndex(shard, state.Index)
+		}
 		for index := 0; err == nil && index < len(entries); index++ {
 			entry := entries[index]
 			err = hosted.RecoverEntry(entry.GetIndex(), entry.GetTerm(), entry.GetType(), entry.Data)

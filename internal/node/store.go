@@ -108,6 +108,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
 	s.readers = health.NewReaders(readerCount, scannerCount, func() (int, int) { return len(s.readJobs), len(s.scanJobs) })
 	s.space.initialize()
+	s.topologyQueries.initialize()
 	s.checksums.initialize(cmp.Or(n.config.ChecksumRate, defaultChecksumRate))
 	for index := range n.config.WorkerCount {
 		s.workers = append(s.workers, newWorker(s, index))

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -23,13 +25,21 @@ const maxCycleGap = 2 * idleInterval
 // topologyPollInterval separates two queries of pollTopologies, so their cost is independent of the node count.
 const topologyPollInterval = time.Second
 
+// maxTopologyRetryCount bounds the retries that wait or run at once, and so the retries per second. Each needs a new
+// connection. With one per silent node, the nodes of a cluster that is short of CPU would keep each other silent.
+const maxTopologyRetryCount = 4
+
 // topologyQueries tracks the nodes that have yet to report their topology.
 type topologyQueries struct {
 	// unattemptedCount counts the queries whose first attempt has not ended.
 	unattemptedCount atomic.Int32
 	// retrying holds the IDs of the nodes that one job keeps asking.
 	retrying sync.Map
+	// retrySlots is fair, so the nodes in retrying are asked in turn.
+	retrySlots *semaphore.Weighted
 }
+
+func (q *topologyQueries) initialize() { q.retrySlots = semaphore.NewWeighted(maxTopologyRetryCount) }
 
 // checkFenceAfterPause treats the end of a pause like a start. Nodes that were paused together
 // still have their connections to each other, and would serve before any of them met a survivor.
@@ -75,20 +85,22 @@ func (s *store) queryTopology(nodeID uint32) {
 
 // retryTopologyQuery returns when the node has answered, or at once if another job is asking it.
 func (s *store) retryTopologyQuery(nodeID uint32) {
-	retrying := &s.topologyQueries.retrying
+	retrying, slots := &s.topologyQueries.retrying, s.topologyQueries.retrySlots
 	if _, isRetrying := retrying.LoadOrStore(nodeID, true); isRetrying {
 		return
 	}
 	defer retrying.Delete(nodeID)
-	for clock.Sleep(s.ctx, transport.ResponseTimeout) == nil {
-		if s.adoptNewerTopology(nodeID) == nil {
+	for slots.Acquire(s.ctx, 1) == nil {
+		isDone := clock.Sleep(s.ctx, transport.ResponseTimeout) != nil || s.adoptNewerTopology(nodeID) == nil
+		slots.Release(1)
+		if isDone {
 			return
 		}
 	}
 }
 
-// pollTopologies asks the nodes in turn until the store stops. One that fails is then asked
-// every second, so the end of a partition is noticed within about that time.
+// pollTopologies asks the nodes in turn until the store stops. Of those that fail, some are then
+// asked every second, so the end of a partition is noticed within about that time.
 func (s *store) pollTopologies() {
 	for turn := int(s.identity.NodeId); clock.Sleep(s.ctx, topologyPollInterval) == nil; turn++ {
 		targets := s.listPollTargets()

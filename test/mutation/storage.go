@@ -27,6 +27,11 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/storage/engine", "TestReads_StayWithinMaxOpenTableCount"}},
 	},
 	{
+		name:         "stall_sends_no_heartbeat_between_quorum_checks",
+		replacements: []replacement{{"internal/consensus/leader.go", "l.overdueTicks%(stableTicks/2) == 1", "false"}},
+		tests:        []testName{{"internal/consensus", "TestLeader_SendsFewHeartbeatsForAStalledFollowerAndKeepsItsQuorum"}},
+	},
+	{
 		name:         "read_error_fails_the_next_request",
 		replacements: []replacement{{"internal/node/reader.go", "if items[index].err != nil {", "if items[index].err != nil {\nitems[len(items)-1].err = items[index].err\nitems = items[:len(items)-1]"}},
 		tests:        []testName{{"internal/testkit/sim", "TestReadError_BelongsOnlyToItsOwnRequest"}},

@@ -216,11 +216,18 @@ func (s *Store) GetNodeState() []byte { return s.initialNodeState }
 // never decreases, except by Reset. After Open it is TruncatedIndex; set it for
 // every shard before the first Submit, or entries are moved aside needlessly.
 func (s *Store) SetFlushedIndex(shard uint32, index uint64) {
+	s.SetFlushedIndexes(map[uint32]uint64{shard: index})
+}
+
+// SetFlushedIndexes is SetFlushedIndex for several shards. Each call of either searches all shards of the log.
+func (s *Store) SetFlushedIndexes(indexes map[uint32]uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if state := s.index.shards[shard]; state != nil {
-		state.flushedIndex = max(state.flushedIndex, index)
-		state.hasFailedFlush = false
+	for shard, index := range indexes {
+		if state := s.index.shards[shard]; state != nil {
+			state.flushedIndex = max(state.flushedIndex, index)
+			state.hasFailedFlush = false
+		}
 	}
 	isLagging := s.GetFlushLag() != FlushLagNone
 	if isLagging {
