@@ -38,6 +38,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendNodeGauges(status, &c.node.config)
 	sink.sendGauge("cluster_shards", "Shards of the cluster, including the metadata group.", uint64(len(c.node.LoadTopology().GetShards())))
 	sink.sendReplicaGauges(status)
+	if s := c.node.phase.Load().store; s != nil {
+		sink.sendGauge("table_obsolete_bytes", "Size of the replaced tables that exports, snapshots and scans keep on the disk.",
+			s.engine.GetStats().ObsoleteBytes)
+	}
 	sink.sendCounters(status.Counters)
 	sink.sendLoad(status.Load)
 }

@@ -32,6 +32,16 @@ var storageMutations = []mutation{
 		tests:        []testName{{"internal/consensus", "TestLeader_SendsFewHeartbeatsForAStalledFollowerAndKeepsItsQuorum"}},
 	},
 	{
+		name:         "detached_view_loses_its_files",
+		replacements: []replacement{{"internal/storage/engine/fs.go", "fs.retained.postponeRemoval(name)", "false"}},
+		tests:        []testName{{"internal/storage/engine", "TestDetach_KeepsOnlyTheFilesOfItsRange"}},
+	},
+	{
+		name:         "detached_view_skips_damage",
+		replacements: []replacement{{"internal/storage/engine/detach.go", "lower, stopAtDamage)", "lower, skipDamagedBlocks)"}},
+		tests:        []testName{{"internal/storage/engine", "TestDetach_StopsAtADamagedBlockAndReportsItsShard"}},
+	},
+	{
 		name:         "read_error_fails_the_next_request",
 		replacements: []replacement{{"internal/node/reader.go", "if items[index].err != nil {", "if items[index].err != nil {\nitems[len(items)-1].err = items[index].err\nitems = items[:len(items)-1]"}},
 		tests:        []testName{{"internal/testkit/sim", "TestReadError_BelongsOnlyToItsOwnRequest"}},

@@ -44,21 +44,36 @@ func (s *Service) SendShard(
 		return snapshot.ErrBusy
 	}
 	defer s.shardReadSlots.Release(1)
-	return s.writeSnapshot(ctx, shard, captureState, limitSendTime(send, ProgressTimeout, abort))
+	return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, limitSendTime(send, ProgressTimeout, abort))
 }
+
+// pacing tells who determines the duration of a stream.
+type pacing int
+
+const (
+	pacedByNode pacing = iota
+	// pacedByCommand has no bound, so the stream must not keep the obsolete tables of other shards.
+	pacedByCommand
+)
 
 // writeSnapshot streams the local replica's state. It lowers the priority of the goroutine.
-func (s *Service) writeSnapshot(ctx context.Context, shard uint32, captureState CaptureFunc, send snapshot.SendFunc) error {
-	return s.RunInSendSlot(ctx, func() error { return s.writeCapture(ctx, shard, captureState, send) })
+func (s *Service) writeSnapshot(ctx context.Context, shard uint32, captureState CaptureFunc, pace pacing, send snapshot.SendFunc) error {
+	return s.RunInSendSlot(ctx, func() error { return s.writeCapture(ctx, shard, captureState, pace, send) })
 }
 
-func (s *Service) writeCapture(ctx context.Context, shard uint32, captureState CaptureFunc, send snapshot.SendFunc) error {
+func (s *Service) writeCapture(ctx context.Context, shard uint32, captureState CaptureFunc, pace pacing, send snapshot.SendFunc) error {
 	source, err := s.captureShard(shard, captureState)
 	if err != nil {
 		return err
 	}
 	defer source.View.Close()
 	priority.LowerPermanently()
+	if pace == pacedByCommand {
+		err = source.View.Detach()
+	}
+	if err != nil {
+		return err
+	}
 	// The topology is read after the capture, so its version covers all that was captured.
 	version := format.GetReservedVersion(s.config.Peers.LoadTopology())
 	return s.config.Host.CheckReadError(snapshot.Write(ctx, version, source.State, source.View, s.sendRate, func(chunk *nodev1.SnapshotChunk) error {
@@ -110,7 +125,7 @@ func (s *Service) SendReplica(ctx context.Context, abort context.CancelCauseFunc
 	if err := s.WaitUntilApplied(ctx, request); err != nil {
 		return err
 	}
-	return s.writeSnapshot(ctx, request.ShardId, s.newRequestedCapture(request), limitSendTime(send, transferTimeout, abort))
+	return s.writeSnapshot(ctx, request.ShardId, s.newRequestedCapture(request), pacedByNode, limitSendTime(send, transferTimeout, abort))
 }
 
 // OfferSnapshot returns once the member to has installed a snapshot from one of target.Sources.

@@ -2,6 +2,21 @@ package engine
 
 import "github.com/cockroachdb/pebble/v2"
 
+// keyCursor is the part of a View that reads the tables. It shows deleted keys too.
+type keyCursor interface {
+	// seekFirstKey moves to the first key of [lower, upper) in the cursor's order.
+	seekFirstKey(lower, upper []byte)
+	advanceKey()
+	// hasKey is false at the end and after an error.
+	hasKey() bool
+	getKey() []byte
+	// getValue returns an empty value for a deleted key.
+	getValue() ([]byte, error)
+	getError() error
+	// getBlockBytes returns the size of the blocks that the cursor has read, from the cache or the disk.
+	getBlockBytes() uint64
+}
+
 // tableCursor reads the keys of the tables in either order, deleted ones included.
 //
 // One call of Pebble's Next passes any number of tombstones. Pebble compares each
@@ -31,7 +46,6 @@ func (c *tableCursor) observeKey(key []byte) bool {
 	return false
 }
 
-// seekFirstKey moves to the first key of [lower, upper) in the cursor's order.
 func (c *tableCursor) seekFirstKey(lower, upper []byte) {
 	if c.isReverse {
 		c.limit = [3]byte{}
@@ -58,10 +72,12 @@ func (c *tableCursor) setReverseState(state pebble.IterValidityState) {
 	}
 }
 
-// hasKey is false at the end and after an error.
 func (c *tableCursor) hasKey() bool { return c.state != pebble.IterExhausted }
 
-// getValue returns an empty value for a deleted key.
+func (c *tableCursor) getKey() []byte { return c.key }
+
+func (c *tableCursor) getError() error { return c.iterator.Error() }
+
 func (c *tableCursor) getValue() ([]byte, error) {
 	if c.state == pebble.IterAtLimit {
 		return nil, nil
@@ -69,5 +85,4 @@ func (c *tableCursor) getValue() ([]byte, error) {
 	return c.iterator.ValueAndErr()
 }
 
-// getBlockBytes returns the size of the blocks that the cursor has read, from the cache or the disk.
 func (c *tableCursor) getBlockBytes() uint64 { return c.iterator.Stats().InternalStats.BlockBytes }

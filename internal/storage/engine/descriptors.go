@@ -28,7 +28,7 @@ func newDescriptorCache(limit int) *descriptorCache {
 }
 
 // reopenableFile is a read-only file whose descriptor the cache can close between two calls.
-// Its path stays valid, because Pebble removes a table only after it has closed it.
+// Its path stays valid, because a table is removed only after its readers have closed it.
 type reopenableFile struct {
 	// File is nil. Pebble calls only the methods below on a table that it reads.
 	vfs.File

@@ -39,6 +39,7 @@ type guardedFS struct {
 	pauseCompaction func(startTime time.Time)
 	pool            filePool
 	descriptors     *descriptorCache
+	retained        retainedFiles
 }
 
 func (fs *guardedFS) startRuntime(onFailure func(error)) { fs.onFailure.Store(&onFailure) }
@@ -137,11 +138,16 @@ func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 		}
 		return &metadataFile{File: file, fs: fs}, nil
 	}
-	file, err := fs.descriptors.openFile(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
+	file, err := fs.openReopenable(name, options...)
 	if err != nil {
 		return nil, fs.checkOpenError(err)
 	}
 	return &openedTable{File: checkedFile{file}, fs: fs, path: name, inode: fs.pool.openTable(name)}, nil
+}
+
+// openReopenable opens a table within the limit of descriptors. Its file must stay until it is closed.
+func (fs *guardedFS) openReopenable(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return fs.descriptors.openFile(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
 }
 
 func (fs *guardedFS) Link(oldName, newName string) error {
@@ -181,8 +187,9 @@ func (fs *guardedFS) Rename(oldName, newName string) error {
 }
 
 func (fs *guardedFS) Remove(name string) error {
+	isPostponed := fs.retained.postponeRemoval(name)
 	// A staged table that is its file's last link belongs to a failed ingestion, and the cause may be a lack of space.
-	if fs.failure.Load() != nil || fs.pool.removeLink(name, !fs.isStaged(name)) {
+	if isPostponed || fs.failure.Load() != nil || fs.pool.removeLink(name, !fs.isStaged(name)) {
 		return nil
 	}
 	if isManifest(fs.PathBase(name)) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -102,11 +103,11 @@ func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.S
 
 // openTable returns a reader of a table file that bypasses the database and its cache. The reader closes the file.
 func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {
-	return e.openTableThrough(e.options.FS, name)
+	return e.openTableThrough(e.fs.openReopenable, name)
 }
 
-func (e *Engine) openTableThrough(fs disk.FS, name string) (*sstable.Reader, checkedFile, error) {
-	opened, err := fs.Open(e.fs.PathJoin(e.options.Directory, name))
+func (e *Engine) openTableThrough(open func(string, ...vfs.OpenOption) (vfs.File, error), name string) (*sstable.Reader, checkedFile, error) {
+	opened, err := open(e.fs.PathJoin(e.options.Directory, name))
 	file := checkedFile{opened}
 	if err != nil {
 		return nil, file, err
@@ -124,7 +125,7 @@ func (e *Engine) openTableThrough(fs disk.FS, name string) (*sstable.Reader, che
 
 // verifyTable checks every block of a table file on the device, and returns its log index property.
 func (e *Engine) verifyTable(name string) (uint64, error) {
-	reader, _, err := e.openTableThrough(disk.BypassPageCache(e.options.FS, deviceReadSize), name)
+	reader, _, err := e.openTableThrough(disk.BypassPageCache(e.options.FS, deviceReadSize).Open, name)
 	if err != nil {
 		return 0, err
 	}

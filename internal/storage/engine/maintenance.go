@@ -17,6 +17,8 @@ const (
 	// they keep failing. Pebble's own scheduler retries at once, and polls every 100 ms when idle.
 	maintenanceRetryDelay    = time.Second
 	maxMaintenanceRetryDelay = 16 * time.Second
+	// obsoleteRefreshInterval bounds the time for which Stats.ObsoleteBytes is too high.
+	obsoleteRefreshInterval = time.Second
 )
 
 // scheduler is the pebble.CompactionScheduler and the work queue of
@@ -146,10 +148,29 @@ func (e *Engine) runMaintenance() {
 				})
 			}
 		}
+		e.waitForWork()
+	}
+}
+
+// waitForWork refreshes the statistics meanwhile if iterators pin obsolete tables, because Pebble does not report their release.
+func (e *Engine) waitForWork() {
+	for {
+		var refreshTime <-chan time.Time
+		e.mutex.Lock()
+		statsChanged := e.statsChanged
+		if e.stats.ObsoleteBytes > 0 {
+			refreshTime = time.After(obsoleteRefreshInterval)
+		}
+		e.mutex.Unlock()
 		select {
-		case <-s.wakeup:
-			s.isIdle.Store(false)
+		case <-statsChanged:
+		case <-refreshTime:
+			e.refreshStats()
+		case <-e.scheduler.wakeup:
+			e.scheduler.isIdle.Store(false)
+			return
 		case <-e.ctx.Done():
+			return
 		}
 	}
 }

@@ -174,6 +174,8 @@ type View struct {
 	lower, upper []byte
 	snapshots    []memtable.Snapshot
 	order        keyOrder
+	// detached replaces the iterator and tableCursor, from Detach until Close.
+	detached *detachedCursor
 
 	// The first step positions the cursors.
 	isStarted       bool
@@ -203,6 +205,22 @@ func (e *Engine) NewView(lower, upper []byte, tables ...*memtable.Table) (*View,
 	return view, nil
 }
 
+func (v *View) beginCall() error {
+	if v.detached != nil {
+		return v.engine.beginCall()
+	}
+	return v.pinnedIterator.beginCall()
+}
+
+// Close releases the tables. It may be called twice, and after Engine.Close. It can delete files after Detach.
+func (v *View) Close() error {
+	if v.detached != nil {
+		v.detached.close()
+		v.detached = nil
+	}
+	return v.pinnedIterator.Close()
+}
+
 // Reverse makes the walk descend. It precedes the first step.
 func (v *View) Reverse() { v.order, v.tableCursor.isReverse = descending, true }
 
@@ -224,7 +242,10 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		return nil, err
 	}
 	defer v.engine.calls.Done()
-	tables := &v.tableCursor
+	var tables keyCursor = &v.tableCursor
+	if v.detached != nil {
+		tables = v.detached
+	}
 	lost, firstLostKey := v.findFirstLoss()
 	maxBlockBytes := tables.getBlockBytes() + maxStepBlockBytes
 	if !v.isStarted {
@@ -239,7 +260,7 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 			return nil, context.Cause(v.engine.ctx)
 		}
 		// An error must stop the walk before any later memtable key is visited.
-		if err := v.iterator.Error(); err != nil {
+		if err := tables.getError(); err != nil {
 			return nil, v.engine.checkError(err)
 		}
 		key, value := v.order.findNextEntry(v.memtableCursors)
@@ -248,14 +269,14 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		if tables.hasKey() && key == nil {
 			order = -1
 		} else if tables.hasKey() {
-			order = v.order.compareKeys(tables.key, key)
+			order = v.order.compareKeys(tables.getKey(), key)
 		}
 		switch {
 		case order < 0:
 			if value, err = tables.getValue(); err != nil {
 				return nil, v.engine.checkError(err)
 			}
-			key = tables.key
+			key = tables.getKey()
 		case key != nil:
 			v.order.advanceCursors(v.memtableCursors, key)
 		}

@@ -21,11 +21,21 @@ type unreadableRange struct {
 	filter []byte
 }
 
+// damagePolicy tells what a salvageCursor does at a damaged block.
+type damagePolicy int
+
+const (
+	skipDamagedBlocks damagePolicy = iota
+	// stopAtDamage records the damage, and returns its error.
+	stopAtDamage
+)
+
 // salvageCursor reads the keys of span from ascending tables that do not overlap, and continues after each damaged
 // block. It bypasses the database, whose iterators stop at the first damage of any table.
 type salvageCursor struct {
 	engine *Engine
 	span   keyspace.Span
+	policy damagePolicy
 	// tables starts with the current one.
 	tables []pebble.SSTableInfo
 	// key is nil at the end, and value is empty for a deleted key. Both are valid until the next advanceKey.
@@ -52,7 +62,9 @@ func (c *salvageCursor) advanceKey() error {
 		}
 		var err error
 		if c.isInTable(c.unreadKey) {
-			if err = c.readEntry(); isTableDamage(err) {
+			if err = c.readEntry(); isTableDamage(err) && c.policy == stopAtDamage {
+				err = c.engine.recordTableError(c.engine.findShard(table.Smallest.UserKey), *table, err)
+			} else if isTableDamage(err) {
 				if err = c.skipDamage(err); err == nil {
 					continue
 				}

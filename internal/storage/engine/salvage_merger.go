@@ -23,12 +23,16 @@ type salvageMerger struct {
 
 // newSalvageMerger returns a merger at the lowest key from firstKey on. The caller closes its tables.
 func (e *Engine) newSalvageMerger(span keyspace.Span, levels [][]pebble.SSTableInfo, firstKey []byte) (*salvageMerger, error) {
+	return e.newMerger(span, levels, firstKey, skipDamagedBlocks)
+}
+
+func (e *Engine) newMerger(span keyspace.Span, levels [][]pebble.SSTableInfo, firstKey []byte, policy damagePolicy) (*salvageMerger, error) {
 	m := &salvageMerger{engine: e}
 	// Level 0 lists its tables oldest first, and they overlap.
 	runs := slices.Collect(slices.Chunk(levels[0], 1))
 	slices.Reverse(runs)
 	for _, tables := range append(runs, levels[1:]...) {
-		cursor := &salvageCursor{engine: e, span: span, tables: tables, unreadKey: bytes.Clone(firstKey)}
+		cursor := &salvageCursor{engine: e, span: span, policy: policy, tables: tables, unreadKey: bytes.Clone(firstKey)}
 		m.cursors = append(m.cursors, cursor)
 		if err := cursor.advanceKey(); err != nil {
 			m.closeTables()

@@ -10,6 +10,8 @@ import (
 type Stats struct {
 	// TableBytes and TableCount describe the live tables.
 	TableBytes, TableCount uint64
+	// ObsoleteBytes is the size of the replaced tables that views and readers keep on the disk.
+	ObsoleteBytes uint64
 	// Level0Depth is the highest number of overlapping tables in level 0.
 	Level0Depth uint64
 	// FlushCount counts flushed memtables, and FlushStallCount the calls of
@@ -34,6 +36,7 @@ func (e *Engine) GetStats() Stats {
 	e.mutex.Lock()
 	stats := e.stats
 	e.mutex.Unlock()
+	stats.ObsoleteBytes += e.fs.retained.getObsoleteSize()
 	stats.ReusedBytes = e.fs.pool.getReusedBytes()
 	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.countExpiryCandidates()), uint64(e.getFilterBytes())
 	return stats
@@ -67,6 +70,7 @@ func (e *Engine) storeMetrics(refreshNumber uint64, metrics *pebble.Metrics) {
 		}
 		e.storedRefreshNumber = refreshNumber
 		stats.TableBytes, stats.TableCount = metrics.Table.Local.LiveSize, uint64(total.TablesCount)
+		stats.ObsoleteBytes = metrics.Table.Local.ZombieSize
 		stats.Level0Depth = uint64(metrics.Levels[0].Sublevels)
 		stats.CompactionBytes = max(stats.CompactionBytes, total.TableBytesCompacted)
 		// WAL.BytesWritten is derived from the input of level 0, so it counts compactions within that level.

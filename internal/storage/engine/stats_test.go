@@ -43,7 +43,7 @@ func TestFlush_OfTombstonesQueuesNoTableForStatistics(t *testing.T) {
 // countUncacheableTables returns the number of live tables that each call of Pebble's Metrics visits again.
 func countUncacheableTables(engine *Engine) (count int) {
 	for _, level := range getField(reflect.ValueOf(engine.db), "readState", "val", "current", "Levels").Seq2() {
-		for table := range level.Addr().MethodByName("All").Call(nil)[0].Seq() {
+		for table := range iterateTables(level) {
 			if !table.Interface().(interface{ StatsValid() bool }).StatsValid() {
 				count++
 			}

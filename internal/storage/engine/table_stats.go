@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"iter"
 	"reflect"
 	"sync"
 
@@ -21,7 +22,7 @@ func markLoadedTableStats(db *pebble.DB) {
 	defer mutex.Unlock()
 	version := getField(reflect.ValueOf(db), "readState", "val", "current")
 	for _, level := range getField(version, "Levels").Seq2() {
-		for table := range level.Addr().MethodByName("All").Call(nil)[0].Seq() {
+		for table := range iterateTables(level) {
 			markTableStats(table)
 		}
 	}
@@ -38,6 +39,11 @@ func dropPendingTableStats(db *pebble.DB) {
 		markTableStats(getField(entry, "Meta"))
 	}
 	pending.SetZero()
+}
+
+// iterateTables returns the metadata of the tables in a level of a version.
+func iterateTables(level reflect.Value) iter.Seq[reflect.Value] {
+	return level.Addr().MethodByName("All").Call(nil)[0].Seq()
 }
 
 func markTableStats(table reflect.Value) {

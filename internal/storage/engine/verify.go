@@ -63,7 +63,7 @@ func (e *Engine) verifyTables(tables []pebble.SSTableInfo, limitRate func(size i
 		if err != nil {
 			return err
 		} else if liveNames[name] {
-			return fmt.Errorf("verify table %s: %w", name, e.recordVerificationError(owner, table, readErr))
+			return fmt.Errorf("verify table %s: %w", name, e.recordTableError(owner, table, readErr))
 		}
 		tables = slices.DeleteFunc(tables, func(table pebble.SSTableInfo) bool { return !liveNames[getFileName(table)] })
 	}
@@ -86,8 +86,8 @@ func (e *Engine) listLiveFiles() (map[string]bool, error) {
 	return names, err
 }
 
-// recordVerificationError classifies the error of a live table.
-func (e *Engine) recordVerificationError(owner *shard, table pebble.SSTableInfo, err error) error {
+// recordTableError classifies the error of a read that has bypassed the database.
+func (e *Engine) recordTableError(owner *shard, table pebble.SSTableInfo, err error) error {
 	if !isTableDamage(err) {
 		e.recordFailedRead(err)
 		return err

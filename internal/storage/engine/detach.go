@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+)
+
+// Detach makes the view keep only the files of the tables that overlap its range. Until then it keeps those of all shards,
+// because an iterator pins Pebble's whole version. It suits a slow ascending walk, and precedes the first step.
+// It visits every table's metadata, so it must not run on a worker. The walk then bypasses the block cache.
+func (v *View) Detach() error {
+	if v.isStarted || v.order == descending || v.detached != nil {
+		return errors.New("view: Detach expects an attached, ascending view before its first step")
+	}
+	if err := v.beginCall(); err != nil {
+		return err
+	}
+	defer v.engine.calls.Done()
+	v.detached = &detachedCursor{engine: v.engine, levels: listPinnedTables(v.iterator, v.lower, v.upper)}
+	// The iterator keeps the files until they are retained.
+	v.engine.fs.retained.addTables(v.detached.getFileSizes())
+	return v.pinnedIterator.Close()
+}
+
+// listPinnedTables returns the tables of an iterator's version that overlap [lower, upper), in the order of SSTables,
+// with the size of the whole file in Size. The version is private: TestDetach_KeepsOnlyTheFilesOfItsRange verifies the names.
+func listPinnedTables(iterator *pebble.Iterator, lower, upper []byte) (levels [][]pebble.SSTableInfo) {
+	for _, level := range getField(reflect.ValueOf(iterator), "readState", "current", "Levels").Seq2() {
+		var tables []pebble.SSTableInfo
+		for metadata := range iterateTables(level) {
+			table := pebble.SSTableInfo{TableInfo: metadata.Interface().(interface{ TableInfo() pebble.TableInfo }).TableInfo()}
+			if bytes.Compare(table.Smallest.UserKey, upper) < 0 && table.Largest.IsUpperBoundFor(bytes.Compare, lower) {
+				reflect.ValueOf(&table.BackingSSTNum).Elem().Set(getField(metadata, "TableBacking", "DiskFileNum"))
+				table.Size = getField(metadata, "TableBacking", "Size").Uint()
+				tables = append(tables, table)
+			}
+		}
+		levels = append(levels, tables)
+	}
+	return levels
+}
+
+// detachedCursor is an ascending keyCursor that reads retained table files without Pebble's iterator.
+type detachedCursor struct {
+	engine *Engine
+	levels [][]pebble.SSTableInfo
+	// merger is nil before the seek, and after a failed one.
+	merger *salvageMerger
+	err    error
+}
+
+// getFileSizes returns the sizes by path.
+func (c *detachedCursor) getFileSizes() map[string]uint64 {
+	sizes := map[string]uint64{}
+	for _, table := range slices.Concat(c.levels...) {
+		sizes[c.engine.fs.PathJoin(c.engine.options.Directory, getFileName(table))] = table.Size
+	}
+	return sizes
+}
+
+func (c *detachedCursor) seekFirstKey(lower, upper []byte) {
+	c.merger, c.err = c.engine.newMerger(keyspace.Span{End: upper}, c.levels, lower, stopAtDamage)
+}
+
+func (c *detachedCursor) advanceKey()               { c.err = c.merger.advanceKey() }
+func (c *detachedCursor) hasKey() bool              { return c.err == nil && c.merger.key != nil }
+func (c *detachedCursor) getKey() []byte            { return c.merger.key }
+func (c *detachedCursor) getValue() ([]byte, error) { return c.merger.value, nil }
+func (c *detachedCursor) getError() error           { return c.err }
+
+// getBlockBytes is 0, so only the number of dead records ends a step.
+func (c *detachedCursor) getBlockBytes() uint64 { return 0 }
+
+func (c *detachedCursor) close() {
+	if c.merger != nil {
+		c.merger.closeTables()
+	}
+	e := c.engine
+	// After Engine.Close, the next Open deletes the obsolete files.
+	if e.beginCall() != nil {
+		return
+	}
+	defer e.calls.Done()
+	for _, path := range e.fs.retained.removeTables(c.getFileSizes()) {
+		_ = e.fs.Remove(path) // The next Open deletes a file that remains.
+	}
+}

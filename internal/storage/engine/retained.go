@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"slices"
+	"sync"
+)
+
+// retainedFiles postpones the removal, and so the reuse, of the table files that detached views read.
+//
+// Invariant: a file is added only while an iterator pins it, so Pebble has not yet tried to remove it.
+type retainedFiles struct {
+	mutex sync.Mutex
+	// files is indexed by path.
+	files map[string]retainedFile
+	// obsoleteSize is the size of the files with isObsolete.
+	obsoleteSize uint64
+}
+
+type retainedFile struct {
+	size      uint64
+	viewCount int
+	// isObsolete is set once Pebble has tried to remove the file.
+	isObsolete bool
+}
+
+// addTables retains the files of one view. sizes is indexed by path.
+func (r *retainedFiles) addTables(sizes map[string]uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.files == nil {
+		r.files = map[string]retainedFile{}
+	}
+	for path, size := range sizes {
+		r.files[path] = retainedFile{size: size, viewCount: r.files[path].viewCount + 1}
+	}
+}
+
+// removeTables reverses addTables, and returns the sorted paths that the caller must remove.
+func (r *retainedFiles) removeTables(sizes map[string]uint64) (obsoletePaths []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for path := range sizes {
+		file := r.files[path]
+		if file.viewCount--; file.viewCount > 0 {
+			r.files[path] = file
+			continue
+		}
+		delete(r.files, path)
+		if file.isObsolete {
+			obsoletePaths, r.obsoleteSize = append(obsoletePaths, path), r.obsoleteSize-file.size
+		}
+	}
+	slices.Sort(obsoletePaths)
+	return obsoletePaths
+}
+
+// postponeRemoval reports whether a view retains path. Otherwise the caller removes it.
+func (r *retainedFiles) postponeRemoval(path string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	file, isRetained := r.files[path]
+	if isRetained && !file.isObsolete {
+		file.isObsolete = true
+		r.files[path], r.obsoleteSize = file, r.obsoleteSize+file.size
+	}
+	return isRetained
+}
+
+func (r *retainedFiles) getObsoleteSize() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.obsoleteSize
+}
