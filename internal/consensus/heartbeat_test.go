@@ -12,7 +12,7 @@ func TestLeader_SendsFewHeartbeatsForAStalledFollowerAndKeepsItsQuorum(t *testin
 	const checkCount = 5
 	g, leader := newLedGroup(t)
 	g.tickLeader(1, stableTicks, deliverAll)
-	heartbeatCount := 0
+	heartbeatCount, term := 0, leader.term
 	dropMessagesToFollower := func(m wire.Message) bool {
 		if m.To == 3 && m.Kind == kindHeartbeat {
 			heartbeatCount++
@@ -23,6 +23,7 @@ func TestLeader_SendsFewHeartbeatsForAStalledFollowerAndKeepsItsQuorum(t *testin
 	g.runUntilIdle(dropMessagesToFollower)
 	g.tickLeader(1, checkCount*stableTicks, dropMessagesToFollower)
 	require.NotNil(t, leader.leader)
+	require.Equal(t, term, leader.term)
 	require.GreaterOrEqual(t, heartbeatCount, 2*checkCount)
 	require.LessOrEqual(t, heartbeatCount, 2*checkCount+retryTicks+1)
 }
