@@ -299,6 +299,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [A start restored a frame that an earlier start had discarded](discarded-frame-restored.md) | current |
 | storage | [`replay_bytes` after an interrupted snapshot](interrupted-snapshot-replay-bytes.md) | current |
 | storage | [The log beyond its budgets](log-budget-excess.md) | current |
+| storage | [Pebble at 84,000 tables](many-tables.md) | current |
 | storage | [A refused start changed the data directory](refused-start-changed-log.md) | current |
 | storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
 | storage | [Deletes leaked the metadata of tables](table-statistics-queue.md) | current |
