@@ -71,6 +71,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A retry that outlasts the retention](retry-deadline.md) | current |
 | retries | [Session responses that do not fit in memory](session-records.md) | current |
 | security | [Roles in certificates, checked at the first node](authorization.md) | current |
+| security | [Revoke certificates through the topology, and check them only at the handshake](certificate-revocation.md) | current |
 | server | [One request path for four protocols](request-path.md) | current |
 | shard | [Named lookups, task classes, calls between shards, and one replayer](shard-seams.md) | current |
 | space | [Reclaiming expired records](expiry.md) | current |

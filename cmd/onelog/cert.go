@@ -35,13 +35,15 @@ func newCertificateCommand() *cobra.Command {
 	options := new(certificateOptions)
 	command := &cobra.Command{
 		Use:   "cert",
-		Short: "Create a CA and certificates for nodes, administrators and clients",
+		Short: "Create a CA and certificates for nodes, administrators and clients, or revoke one",
 		Example: `  onelog cert ca
   onelog cert node node1 --host node1.example.com --host 10.0.0.1
   onelog cert admin operator
-  onelog cert client payments --read '{acct:' --write '{acct:'`,
+  onelog cert client payments --read '{acct:' --write '{acct:'
+  onelog cert backup nightly
+  onelog cert revoke certs/payments.crt`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return errors.New("expected cert ca, node, admin or client") },
+		RunE: func(*cobra.Command, []string) error { return errors.New("expected cert ca, node, admin, backup, client or revoke") },
 	}
 	flags := command.PersistentFlags()
 	flags.StringVar(&options.directory, "dir", "certs", "directory with ca.crt and ca.key, which also receives NAME.crt and NAME.key")
@@ -55,7 +57,8 @@ func newCertificateCommand() *cobra.Command {
 	client := options.newIssueCommand("client", "Create a client's certificate; without a prefix it can read only health and metrics", new(bool))
 	client.Flags().StringArrayVar(&options.principal.ReadPrefixes, "read", nil, "allow reading keys with this `prefix` (repeatable; '' is all keys)")
 	client.Flags().StringArrayVar(&options.principal.WritePrefixes, "write", nil, "allow writing keys with this `prefix` (repeatable; '' is all keys)")
-	command.AddCommand(authority, node, administrator, client)
+	backup := options.newIssueCommand("backup", "Create a certificate that can run status, backup and export, and change nothing", &options.principal.IsBackup)
+	command.AddCommand(authority, node, administrator, backup, client, newRevokeCommand())
 	return command
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	NewAdministrativeHandlers func(local *node.Node, dial cluster.DialFunc) map[string]http.Handler
 	// OnNodeCreated, if set, receives the node before it runs.
 	OnNodeCreated func(*node.Node)
+
+	accessLog *security.AccessLog
 }
 
 // Run serves until ctx ends or a part fails. When ctx ends, it hands over
@@ -92,6 +94,7 @@ func Run(ctx context.Context, config Config) error {
 		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: config.Node.Logger, Registry: config.Registry,
 		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
 		Leaders: local.GetLeaders(), MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
+		AccessLog: config.accessLog,
 	})
 	defer api.Close()
 	return serveNode(ctx, config, local, api, ports)
@@ -102,7 +105,8 @@ func (c *Config) fillDefaults() error {
 	c.Node.MemoryBudget = cmp.Or(c.Node.MemoryBudget, node.DefaultMemoryBudget)
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	if c.Credentials != nil {
-		c.Node.Network, c.Node.CheckCredentials = c.Credentials.WrapNetwork(c.Node.Network), c.Credentials.CheckExpiry
+		c.Node.Network, c.Node.CheckCredentials = c.Credentials.WrapNetwork(c.Node.Network), c.Credentials.CheckValidity
+		c.connectRevocations()
 	}
 	err := cmp.Or(
 		c.fillAdvertisedAddress(&c.Node.ClientAddress, c.ClientListenAddress),
@@ -153,6 +157,9 @@ func (n routingNode) LoadTopology() *nodev1.Topology { return n.LoadRoutingTopol
 func serveNode(ctx context.Context, config Config, local *node.Node, api *server.Server, ports listeners) error {
 	logger := config.Node.Logger
 	group, ctx := errgroup.WithContext(ctx)
+	if config.Credentials != nil {
+		ports.client, ports.http = config.Credentials.TrackConnections(ports.client), config.Credentials.TrackConnections(ports.http)
+	}
 	clientListener, httpListener := api.WrapListener(ports.client), api.WrapListener(ports.http)
 	var tlsConfig *tls.Config
 	if config.Credentials != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/storage/marker"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // The defaults suit a production node.
@@ -38,6 +40,11 @@ type Config struct {
 	ProcessID string
 	// CheckCredentials, if set, returns an error while no TLS connection with the node can succeed. It must not block.
 	CheckCredentials func() error
+	// GetCertificateFingerprint, if set, returns NodeStatus.certificate_fingerprint.
+	GetCertificateFingerprint func() []byte
+	// OnStoredTopology and OnTopology, if set, receive the topology of the data directory and each newer one, before the node uses it.
+	OnStoredTopology func(context.Context, *nodev1.Topology)
+	OnTopology       func(*nodev1.Topology)
 	FS               disk.FS
 	// Network carries the peer protocol.
 	Network  network.Network

@@ -148,6 +148,10 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	case topology.Version <= previous.Version:
 		return nil
 	}
+	// A full disk must not delay a revocation.
+	if n.config.OnTopology != nil {
+		n.config.OnTopology(topology)
+	}
 	if err := topology.CheckStoreIsCurrent(s.identity.NodeId, s.identity.StoreId); err != nil {
 		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
 			// The node passes the fence on to other lost stores.

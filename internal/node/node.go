@@ -176,6 +176,9 @@ func (n *Node) runStore(ctx context.Context, identity *nodev1.Identity) error {
 	if err := errors.Join(err, n.directory.DiscardPreparedJoin()); err != nil {
 		return err
 	}
+	if n.config.OnStoredTopology != nil {
+		n.config.OnStoredTopology(ctx, topology)
+	}
 	n.topology.Store(topology)
 	if err := n.directory.CheckDamage(); err != nil {
 		return err

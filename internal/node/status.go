@@ -35,6 +35,9 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		status.Node.AdoptionToken = n.getAdoptionToken()
 	}
 	status.ConfiguredClusterId = n.config.ClusterID
+	if config.GetCertificateFingerprint != nil {
+		status.CertificateFingerprint = config.GetCertificateFingerprint()
+	}
 	if current.store == nil {
 		return status, nil
 	}

@@ -96,6 +96,9 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 	slot, failure := request.Validate(e.message)
 	if failure == nil {
 		failure = e.batch.principal.Authorize(e.message)
+		if failure != nil {
+			e.batch.logDeniedRequest()
+		}
 	}
 	if failure == nil && e.batch.view == nil {
 		failure = newNotJoinedError()

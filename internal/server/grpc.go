@@ -22,6 +22,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -36,10 +37,10 @@ const (
 )
 
 // NewGRPCServer returns a server with the KV, health and reflection services.
-// Any service that the caller adds is open only to nodes and administrators.
+// Any service that the caller adds is open only to nodes and administrators, but for isBackupMethod.
 // tlsConfig is nil for plaintext. Its listener must come from WrapListener.
 func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
-	grpcServer := rpc.NewServer(protocolDispatcher{rpc.NewCredentials(tlsConfig), s},
+	grpcServer := rpc.NewServer(protocolDispatcher{loggingCredentials{rpc.NewCredentials(tlsConfig), s}, s},
 		grpc.InTapHandle(s.authorizeCall), grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
 	registrar := chargingRegistrar{server: s, target: grpcServer}
 	onelogv1.RegisterKVServer(registrar, kvService{server: s})
@@ -65,18 +66,28 @@ func isPublicMethod(method string) bool {
 	return strings.HasPrefix(method, "/onelog.v1.KV/") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, reflectionPrefix)
 }
 
+// isBackupMethod reports whether the role backup may call method. None of these changes data, members or the topology.
+func isBackupMethod(method string) bool {
+	switch method {
+	case nodev1.Node_GetStatus_FullMethodName, nodev1.Node_GetTopology_FullMethodName, adminv1.Admin_GetPlan_FullMethodName,
+		nodev1.Node_ReadShard_FullMethodName, nodev1.Node_ReadLogTail_FullMethodName, nodev1.Node_RetainLog_FullMethodName, nodev1.Node_TakeCut_FullMethodName:
+		return true
+	}
+	return false
+}
+
 // authorizeCall refuses an administrative call by its headers, before gRPC reads or decodes its message. It must not block.
 func (s *Server) authorizeCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if isPublicMethod(info.FullMethodName) {
 		return ctx, nil
 	}
 	principal := getPrincipal(ctx)
-	if principal.IsPrivileged() {
+	if principal.IsPrivileged() || principal.IsBackup && isBackupMethod(info.FullMethodName) {
 		return ctx, nil
 	}
 	method := fmt.Sprintf("%.200s", info.FullMethodName)
 	remote, _ := peer.FromContext(ctx)
-	s.logAction(principal, remote.Addr.String(), method, codes.PermissionDenied.String())
+	s.logDeniedAction(principal, remote.Addr.String(), method)
 	return ctx, status.Errorf(codes.PermissionDenied, "%s requires an administrator or node certificate, and %q is neither", method, principal.Name)
 }
 
@@ -210,10 +221,4 @@ func isRoutineCall(principal *security.Principal, method string) bool {
 	default:
 		return isNodeService && principal.IsNode
 	}
-}
-
-func (s *Server) logAction(principal *security.Principal, address, action, result string, attributes ...slog.Attr) {
-	s.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "administrative action", append([]slog.Attr{
-		slog.String("action", action), slog.String("principal", principal.Name), slog.String("address", address), slog.String("result", result),
-	}, attributes...)...)
 }

@@ -52,6 +52,10 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...st
 			c := getHTTPConnection(r)
 			c.beginRequest()
 			defer c.endRequest()
+			if !c.isLogged.Load() {
+				c.isLogged.Store(true)
+				s.logConnection(security.GetPrincipal(r.TLS), r.RemoteAddr, "http")
+			}
 			if c.listener.isFull.Load() {
 				// Busy connections take turns with those that wait for admission.
 				w.Header().Set("Connection", "close")
@@ -83,7 +87,7 @@ func (s *Server) serveAdministrative(w http.ResponseWriter, r *http.Request, adm
 	case pattern == "":
 		writeUnknownPath(w, r)
 	case !principal.IsPrivileged():
-		s.logAction(principal, r.RemoteAddr, pattern, "PermissionDenied")
+		s.logDeniedAction(principal, r.RemoteAddr, pattern)
 		writeRefusal(w, r, request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 			"this path requires an administrator certificate, and %q is not one", principal.Name))
 	default:

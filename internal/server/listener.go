@@ -35,6 +35,8 @@ type connection struct {
 	class      request.Class
 	// hasReadLog and hasRetainedLog are set after the first ReadLogTail and the first RetainLog.
 	hasReadLog, hasRetainedLog atomic.Bool
+	// isLogged is set by the first HTTP request.
+	isLogged atomic.Bool
 }
 
 type clientSocket struct {

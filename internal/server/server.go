@@ -25,6 +25,7 @@ import (
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	// Dialer connects to other nodes' client addresses.
 	Dialer rpc.Dialer
 	Logger *slog.Logger
+	// AccessLog is nil without TLS.
+	AccessLog *security.AccessLog
 	// CheckCaller, if set, precedes each stream of requests, and each administrative call but GetTopology.
 	CheckCaller func(ctx context.Context, caller rpc.Process) error
 	// DescribeEmptyNode, if set, returns the status detail with which a node without a store refuses GetRouting, and otherwise nil.

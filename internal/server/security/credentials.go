@@ -118,6 +118,10 @@ func requireNode(state tls.ConnectionState) error {
 // NodeCredentials is a node's TLS identity. Each handshake uses the latest valid
 // content of its files.
 type NodeCredentials struct {
+	// AccessLog may be set before the first connection.
+	AccessLog   *AccessLog
+	revocations revocationList
+
 	files   Files
 	current atomic.Pointer[identity]
 	// hosts must be covered by each certificate.
@@ -129,6 +133,7 @@ type NodeCredentials struct {
 // LoadNodeCredentials loads files, which must hold a node certificate.
 func LoadNodeCredentials(files Files) (*NodeCredentials, error) {
 	credentials := &NodeCredentials{files: files}
+	credentials.revocations.connections = make(map[*trackedConnection]*x509.Certificate)
 	if _, err := credentials.reloadFiles(); err != nil {
 		return nil, err
 	}
@@ -144,7 +149,7 @@ func (c *NodeCredentials) reloadFiles() (hasChanged bool, err error) {
 	if _, err := loaded.verifyUsage(x509.ExtKeyUsageServerAuth, c.getTime()); err != nil || !parsePrincipal(loaded.certificate.Leaf).IsNode {
 		return false, fmt.Errorf("%s is not a node certificate; create one with \"onelog cert node\"", c.files.Certificate)
 	}
-	if err := c.checkHosts(loaded); err != nil {
+	if err := errors.Join(c.checkHosts(loaded), c.revocations.checkCertificate(loaded.certificate.Leaf)); err != nil {
 		return false, err
 	}
 	c.current.Store(loaded)
@@ -195,15 +200,15 @@ func (c *NodeCredentials) GetCertificate() *x509.Certificate {
 }
 
 // NewServerConfig returns the configuration of a listener that accepts every
-// certificate of the CA. The server then checks roles per request.
+// unrevoked certificate of the CA. The server then checks roles per request.
 func (c *NodeCredentials) NewServerConfig() *tls.Config {
 	return c.newListenerConfig(nil)
 }
 
 func (c *NodeCredentials) newListenerConfig(verify func(tls.ConnectionState) error) *tls.Config {
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		config := c.current.Load().newConfig()
-		config.VerifyConnection, config.Time = verify, c.getTime
+		config.VerifyConnection, config.Time = c.newVerifier(hello.Conn, verify), c.getTime
 		return config, nil
 	}}
 }
@@ -223,7 +228,7 @@ func (n nodeNetwork) Listen(ctx context.Context, address string) (net.Listener, 
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(listener, n.credentials.newListenerConfig(requireNode)), nil
+	return tls.NewListener(n.credentials.TrackConnections(listener), n.credentials.newListenerConfig(requireNode)), nil
 }
 
 func (n nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -235,8 +240,9 @@ func (n nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
+	connection = &trackedConnection{Conn: connection, list: &n.credentials.revocations}
 	config := n.credentials.current.Load().newConfig()
-	config.Time = n.credentials.getTime
+	config.VerifyConnection, config.Time = n.credentials.newVerifier(connection, requireNode), n.credentials.getTime
 	// The gRPC port requires the protocol name, and the peer port ignores it.
 	config.ServerName, config.NextProtos = host, []string{"h2"}
 	secured := tls.Client(connection, config)

@@ -2,7 +2,7 @@
 // roles that they carry.
 //
 // Roles are URI subject alternative names, so any CA can issue them:
-// "onelog:node", "onelog:admin", "onelog:read?prefix=P" and "onelog:write?prefix=P".
+// "onelog:node", "onelog:admin", "onelog:backup", "onelog:read?prefix=P" and "onelog:write?prefix=P".
 package security
 
 import (
@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"math/big"
 	"net/url"
 	"slices"
 
@@ -22,6 +23,7 @@ const (
 	roleScheme        = "onelog"
 	roleNode          = "node"
 	roleAdministrator = "admin"
+	roleBackup        = "backup"
 	roleRead          = "read"
 	roleWrite         = "write"
 	prefixParameter   = "prefix"
@@ -30,9 +32,13 @@ const (
 // Principal is a caller and its roles.
 type Principal struct {
 	// Name is the certificate's common name.
-	Name                        string
-	IsNode, IsAdministrator     bool
+	Name                    string
+	IsNode, IsAdministrator bool
+	// IsBackup allows the administrative calls that only read.
+	IsBackup                    bool
 	ReadPrefixes, WritePrefixes []string
+	// SerialNumber is set for a caller with a certificate.
+	SerialNumber *big.Int
 
 	// IsUnauthenticated marks a caller of a listener without TLS.
 	IsUnauthenticated bool
@@ -47,7 +53,13 @@ func GetPrincipal(state *tls.ConnectionState) *Principal {
 	case len(state.VerifiedChains) == 0:
 		return new(Principal)
 	}
-	return parsePrincipal(state.VerifiedChains[0][0])
+	return parseCaller(state.VerifiedChains[0][0])
+}
+
+func parseCaller(certificate *x509.Certificate) *Principal {
+	principal := parsePrincipal(certificate)
+	principal.SerialNumber = certificate.SerialNumber
+	return principal
 }
 
 func parsePrincipal(certificate *x509.Certificate) *Principal {
@@ -63,6 +75,8 @@ func parsePrincipal(certificate *x509.Certificate) *Principal {
 			principal.IsNode = true
 		case roleAdministrator:
 			principal.IsAdministrator = true
+		case roleBackup:
+			principal.IsBackup = true
 		case roleRead:
 			principal.ReadPrefixes = append(principal.ReadPrefixes, query[prefixParameter]...)
 		case roleWrite:
@@ -83,6 +97,9 @@ func (p *Principal) encodeRoles() []*url.URL {
 	}
 	if p.IsAdministrator {
 		addRole(roleAdministrator, nil)
+	}
+	if p.IsBackup {
+		addRole(roleBackup, nil)
 	}
 	for _, prefix := range p.ReadPrefixes {
 		addRole(roleRead, []string{prefix})

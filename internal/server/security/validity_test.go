@@ -42,7 +42,7 @@ func TestNodeCredentials_AcceptAClientWhileOneOfTheTwoClocksIsRight(t *testing.T
 			serverEnd, clientEnd := net.Pipe()
 			defer serverEnd.Close()
 			go func() { _, _ = tls.Client(clientEnd, clientConfig).Read(make([]byte, 1)) }()
-			return tls.Server(serverEnd, credentials.NewServerConfig()).Handshake()
+			return tls.Server(&trackedConnection{Conn: serverEnd, list: &credentials.revocations}, credentials.NewServerConfig()).Handshake()
 		}
 		require.NoError(t, connect(-10*testValidity))
 		require.NoError(t, connect(10*testValidity))

@@ -471,6 +471,51 @@ func (x *FenceStoresRequest) GetMinTopologyVersion() uint64 {
 	return 0
 }
 
+type RevokeCertificateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In DER.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeCertificateRequest) Reset() {
+	*x = RevokeCertificateRequest{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeCertificateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeCertificateRequest) ProtoMessage() {}
+
+func (x *RevokeCertificateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeCertificateRequest.ProtoReflect.Descriptor instead.
+func (*RevokeCertificateRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RevokeCertificateRequest) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type SetReplicaCountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaCount  uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
@@ -480,7 +525,7 @@ type SetReplicaCountRequest struct {
 
 func (x *SetReplicaCountRequest) Reset() {
 	*x = SetReplicaCountRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +537,7 @@ func (x *SetReplicaCountRequest) String() string {
 func (*SetReplicaCountRequest) ProtoMessage() {}
 
 func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +550,7 @@ func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaCountRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaCountRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
@@ -528,7 +573,7 @@ type RelayCallRequest struct {
 
 func (x *RelayCallRequest) Reset() {
 	*x = RelayCallRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +585,7 @@ func (x *RelayCallRequest) String() string {
 func (*RelayCallRequest) ProtoMessage() {}
 
 func (x *RelayCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +598,7 @@ func (x *RelayCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallRequest.ProtoReflect.Descriptor instead.
 func (*RelayCallRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayCallRequest) GetClientAddress() string {
@@ -586,7 +631,7 @@ type RelayCallResponse struct {
 
 func (x *RelayCallResponse) Reset() {
 	*x = RelayCallResponse{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +643,7 @@ func (x *RelayCallResponse) String() string {
 func (*RelayCallResponse) ProtoMessage() {}
 
 func (x *RelayCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +656,7 @@ func (x *RelayCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallResponse.ProtoReflect.Descriptor instead.
 func (*RelayCallResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayCallResponse) GetReply() []byte {
@@ -667,7 +712,9 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x14min_topology_version\x18\x04 \x01(\x04R\x12minTopologyVersion\x1aX\n" +
 	"\x0fPlacementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"=\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"<\n" +
+	"\x18RevokeCertificateRequest\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"=\n" +
 	"\x16SetReplicaCountRequest\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"k\n" +
 	"\x10RelayCallRequest\x12%\n" +
@@ -675,7 +722,7 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\")\n" +
 	"\x11RelayCallResponse\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply2\xa4\x05\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply2\xfb\x05\n" +
 	"\x05Admin\x12A\n" +
 	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
 	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
@@ -685,7 +732,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\vRemoveNodes\x12\x1e.onelog.admin.v1.NodeSelection\x1a\x15.onelog.admin.v1.Plan\x12O\n" +
 	"\x0eSetNodeAddress\x12&.onelog.admin.v1.SetNodeAddressRequest\x1a\x15.onelog.admin.v1.Plan\x12I\n" +
 	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.Plan\x12Q\n" +
-	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
+	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.Plan\x12U\n" +
+	"\x11RevokeCertificate\x12).onelog.admin.v1.RevokeCertificateRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
 	"\tRelayCall\x12!.onelog.admin.v1.RelayCallRequest\x1a\".onelog.admin.v1.RelayCallResponseB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
 
 var (
@@ -700,35 +748,36 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
-	(*Plan)(nil),                   // 0: onelog.admin.v1.Plan
-	(*Copyset)(nil),                // 1: onelog.admin.v1.Copyset
-	(*GetPlanRequest)(nil),         // 2: onelog.admin.v1.GetPlanRequest
-	(*ReconcileRequest)(nil),       // 3: onelog.admin.v1.ReconcileRequest
-	(*AddNodesRequest)(nil),        // 4: onelog.admin.v1.AddNodesRequest
-	(*NodeSelection)(nil),          // 5: onelog.admin.v1.NodeSelection
-	(*SetNodeAddressRequest)(nil),  // 6: onelog.admin.v1.SetNodeAddressRequest
-	(*FenceStoresRequest)(nil),     // 7: onelog.admin.v1.FenceStoresRequest
-	(*SetReplicaCountRequest)(nil), // 8: onelog.admin.v1.SetReplicaCountRequest
-	(*RelayCallRequest)(nil),       // 9: onelog.admin.v1.RelayCallRequest
-	(*RelayCallResponse)(nil),      // 10: onelog.admin.v1.RelayCallResponse
-	nil,                            // 11: onelog.admin.v1.Plan.TargetsEntry
-	nil,                            // 12: onelog.admin.v1.Plan.SaturationRatesEntry
-	nil,                            // 13: onelog.admin.v1.Plan.DowntimesMsEntry
-	nil,                            // 14: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	(*v1.Topology)(nil),            // 15: onelog.node.v1.Topology
-	(*v1.Placement)(nil),           // 16: onelog.node.v1.Placement
+	(*Plan)(nil),                     // 0: onelog.admin.v1.Plan
+	(*Copyset)(nil),                  // 1: onelog.admin.v1.Copyset
+	(*GetPlanRequest)(nil),           // 2: onelog.admin.v1.GetPlanRequest
+	(*ReconcileRequest)(nil),         // 3: onelog.admin.v1.ReconcileRequest
+	(*AddNodesRequest)(nil),          // 4: onelog.admin.v1.AddNodesRequest
+	(*NodeSelection)(nil),            // 5: onelog.admin.v1.NodeSelection
+	(*SetNodeAddressRequest)(nil),    // 6: onelog.admin.v1.SetNodeAddressRequest
+	(*FenceStoresRequest)(nil),       // 7: onelog.admin.v1.FenceStoresRequest
+	(*RevokeCertificateRequest)(nil), // 8: onelog.admin.v1.RevokeCertificateRequest
+	(*SetReplicaCountRequest)(nil),   // 9: onelog.admin.v1.SetReplicaCountRequest
+	(*RelayCallRequest)(nil),         // 10: onelog.admin.v1.RelayCallRequest
+	(*RelayCallResponse)(nil),        // 11: onelog.admin.v1.RelayCallResponse
+	nil,                              // 12: onelog.admin.v1.Plan.TargetsEntry
+	nil,                              // 13: onelog.admin.v1.Plan.SaturationRatesEntry
+	nil,                              // 14: onelog.admin.v1.Plan.DowntimesMsEntry
+	nil,                              // 15: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	(*v1.Topology)(nil),              // 16: onelog.node.v1.Topology
+	(*v1.Placement)(nil),             // 17: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	15, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	11, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	12, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	13, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
+	16, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	12, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	13, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
+	14, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
 	1,  // 4: onelog.admin.v1.Plan.original_copysets:type_name -> onelog.admin.v1.Copyset
-	14, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	16, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	16, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	15, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	17, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	17, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
 	2,  // 8: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
 	3,  // 9: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
 	4,  // 10: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
@@ -736,19 +785,21 @@ var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	5,  // 12: onelog.admin.v1.Admin.RemoveNodes:input_type -> onelog.admin.v1.NodeSelection
 	6,  // 13: onelog.admin.v1.Admin.SetNodeAddress:input_type -> onelog.admin.v1.SetNodeAddressRequest
 	7,  // 14: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
-	8,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
-	9,  // 16: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
-	0,  // 17: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 18: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 22: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 23: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 24: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	10, // 25: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
+	9,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
+	8,  // 16: onelog.admin.v1.Admin.RevokeCertificate:input_type -> onelog.admin.v1.RevokeCertificateRequest
+	10, // 17: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
+	0,  // 18: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 19: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 23: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 24: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 25: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	0,  // 26: onelog.admin.v1.Admin.RevokeCertificate:output_type -> onelog.admin.v1.Plan
+	11, // 27: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -765,7 +816,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

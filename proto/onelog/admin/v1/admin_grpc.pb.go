@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetPlan_FullMethodName         = "/onelog.admin.v1.Admin/GetPlan"
-	Admin_Reconcile_FullMethodName       = "/onelog.admin.v1.Admin/Reconcile"
-	Admin_AddNodes_FullMethodName        = "/onelog.admin.v1.Admin/AddNodes"
-	Admin_DrainNodes_FullMethodName      = "/onelog.admin.v1.Admin/DrainNodes"
-	Admin_RemoveNodes_FullMethodName     = "/onelog.admin.v1.Admin/RemoveNodes"
-	Admin_SetNodeAddress_FullMethodName  = "/onelog.admin.v1.Admin/SetNodeAddress"
-	Admin_FenceStores_FullMethodName     = "/onelog.admin.v1.Admin/FenceStores"
-	Admin_SetReplicaCount_FullMethodName = "/onelog.admin.v1.Admin/SetReplicaCount"
-	Admin_RelayCall_FullMethodName       = "/onelog.admin.v1.Admin/RelayCall"
+	Admin_GetPlan_FullMethodName           = "/onelog.admin.v1.Admin/GetPlan"
+	Admin_Reconcile_FullMethodName         = "/onelog.admin.v1.Admin/Reconcile"
+	Admin_AddNodes_FullMethodName          = "/onelog.admin.v1.Admin/AddNodes"
+	Admin_DrainNodes_FullMethodName        = "/onelog.admin.v1.Admin/DrainNodes"
+	Admin_RemoveNodes_FullMethodName       = "/onelog.admin.v1.Admin/RemoveNodes"
+	Admin_SetNodeAddress_FullMethodName    = "/onelog.admin.v1.Admin/SetNodeAddress"
+	Admin_FenceStores_FullMethodName       = "/onelog.admin.v1.Admin/FenceStores"
+	Admin_SetReplicaCount_FullMethodName   = "/onelog.admin.v1.Admin/SetReplicaCount"
+	Admin_RevokeCertificate_FullMethodName = "/onelog.admin.v1.Admin/RevokeCertificate"
+	Admin_RelayCall_FullMethodName         = "/onelog.admin.v1.Admin/RelayCall"
 )
 
 // AdminClient is the client API for Admin service.
@@ -54,6 +55,8 @@ type AdminClient interface {
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error)
+	// RevokeCertificate adds to the topology's revoked_certificates.
+	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*Plan, error)
 	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error)
@@ -147,6 +150,16 @@ func (c *adminClient) SetReplicaCount(ctx context.Context, in *SetReplicaCountRe
 	return out, nil
 }
 
+func (c *adminClient) RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*Plan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Plan)
+	err := c.cc.Invoke(ctx, Admin_RevokeCertificate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RelayCallResponse)
@@ -181,6 +194,8 @@ type AdminServer interface {
 	FenceStores(context.Context, *FenceStoresRequest) (*Plan, error)
 	// SetReplicaCount changes the number of replicas of every data shard.
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error)
+	// RevokeCertificate adds to the topology's revoked_certificates.
+	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*Plan, error)
 	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error)
@@ -217,6 +232,9 @@ func (UnimplementedAdminServer) FenceStores(context.Context, *FenceStoresRequest
 }
 func (UnimplementedAdminServer) SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetReplicaCount not implemented")
+}
+func (UnimplementedAdminServer) RevokeCertificate(context.Context, *RevokeCertificateRequest) (*Plan, error) {
+	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
 }
 func (UnimplementedAdminServer) RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelayCall not implemented")
@@ -386,6 +404,24 @@ func _Admin_SetReplicaCount_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RevokeCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RevokeCertificateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RevokeCertificate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RevokeCertificate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RevokeCertificate(ctx, req.(*RevokeCertificateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_RelayCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RelayCallRequest)
 	if err := dec(in); err != nil {
@@ -442,6 +478,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetReplicaCount",
 			Handler:    _Admin_SetReplicaCount_Handler,
+		},
+		{
+			MethodName: "RevokeCertificate",
+			Handler:    _Admin_RevokeCertificate_Handler,
 		},
 		{
 			MethodName: "RelayCall",

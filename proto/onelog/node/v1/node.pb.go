@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -184,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Empty struct {
@@ -569,8 +569,10 @@ type Topology struct {
 	ValidReplicas []*ValidReplicas `protobuf:"bytes,12,rep,name=valid_replicas,json=validReplicas,proto3" json:"valid_replicas,omitempty"`
 	// The lost_store_ids at whose address another or a damaged store answered. An earlier release also declared silent stores lost.
 	AnsweredStoreIds []uint64 `protobuf:"fixed64,64,rep,packed,name=answered_store_ids,json=answeredStoreIds,proto3" json:"answered_store_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Every node refuses these on all ports. Format version 5.
+	RevokedCertificates []*RevokedCertificate `protobuf:"bytes,70,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -694,6 +696,67 @@ func (x *Topology) GetAnsweredStoreIds() []uint64 {
 	return nil
 }
 
+func (x *Topology) GetRevokedCertificates() []*RevokedCertificate {
+	if x != nil {
+		return x.RevokedCertificates
+	}
+	return nil
+}
+
+type RevokedCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 digest of the certificate's signed part.
+	Fingerprint []byte `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The certificate's own expiry, in Unix milliseconds.
+	ExpiresAtMs   int64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedCertificate) Reset() {
+	*x = RevokedCertificate{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedCertificate) ProtoMessage() {}
+
+func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
+func (*RevokedCertificate) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RevokedCertificate) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *RevokedCertificate) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // ValidReplicas revokes each replica of a shard whose ID is below next_replica_id
 // and not in replica_ids. A revoked replica never takes part in Raft again.
 type ValidReplicas struct {
@@ -708,7 +771,7 @@ type ValidReplicas struct {
 
 func (x *ValidReplicas) Reset() {
 	*x = ValidReplicas{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +783,7 @@ func (x *ValidReplicas) String() string {
 func (*ValidReplicas) ProtoMessage() {}
 
 func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +796,7 @@ func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidReplicas.ProtoReflect.Descriptor instead.
 func (*ValidReplicas) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ValidReplicas) GetReplicaIds() []uint64 {
@@ -772,7 +835,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +847,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +860,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restore) GetManifestDigest() []byte {
@@ -834,7 +897,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +909,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +922,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -917,7 +980,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +992,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1005,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1022,7 +1085,7 @@ type ExpiryDelay struct {
 
 func (x *ExpiryDelay) Reset() {
 	*x = ExpiryDelay{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1097,7 @@ func (x *ExpiryDelay) String() string {
 func (*ExpiryDelay) ProtoMessage() {}
 
 func (x *ExpiryDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1110,7 @@ func (x *ExpiryDelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryDelay.ProtoReflect.Descriptor instead.
 func (*ExpiryDelay) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpiryDelay) GetDelayMs() uint32 {
@@ -1082,7 +1145,7 @@ type VoterClock struct {
 
 func (x *VoterClock) Reset() {
 	*x = VoterClock{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1157,7 @@ func (x *VoterClock) String() string {
 func (*VoterClock) ProtoMessage() {}
 
 func (x *VoterClock) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1170,7 @@ func (x *VoterClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterClock.ProtoReflect.Descriptor instead.
 func (*VoterClock) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoterClock) GetReplicaId() uint64 {
@@ -1137,7 +1200,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1212,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1225,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Absence) GetReplicaId() uint64 {
@@ -1198,7 +1261,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1273,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1286,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sighting) GetReplicaId() uint64 {
@@ -1261,7 +1324,7 @@ type RecoveryOrigin struct {
 
 func (x *RecoveryOrigin) Reset() {
 	*x = RecoveryOrigin{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1336,7 @@ func (x *RecoveryOrigin) String() string {
 func (*RecoveryOrigin) ProtoMessage() {}
 
 func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1349,7 @@ func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrigin.ProtoReflect.Descriptor instead.
 func (*RecoveryOrigin) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
@@ -1359,7 +1422,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1434,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1447,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1547,7 +1610,7 @@ type GraceBound struct {
 
 func (x *GraceBound) Reset() {
 	*x = GraceBound{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1622,7 @@ func (x *GraceBound) String() string {
 func (*GraceBound) ProtoMessage() {}
 
 func (x *GraceBound) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1635,7 @@ func (x *GraceBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceBound.ProtoReflect.Descriptor instead.
 func (*GraceBound) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GraceBound) GetGraceMs() uint64 {
@@ -1600,7 +1663,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1675,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1688,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1654,7 +1717,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1729,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1742,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -1709,7 +1772,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1784,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1797,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -1764,7 +1827,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1839,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1852,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1832,7 +1895,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1907,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1920,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -1928,7 +1991,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2003,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2016,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -2204,13 +2267,15 @@ type NodeStatus struct {
 	LogPosition *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	// The setting cluster-id, or 0.
 	ConfiguredClusterId uint64 `protobuf:"fixed64,71,opt,name=configured_cluster_id,json=configuredClusterId,proto3" json:"configured_cluster_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Of the node's own certificate: see RevokedCertificate. Empty without TLS.
+	CertificateFingerprint []byte `protobuf:"bytes,90,opt,name=certificate_fingerprint,json=certificateFingerprint,proto3" json:"certificate_fingerprint,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2287,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2300,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -2455,6 +2520,13 @@ func (x *NodeStatus) GetConfiguredClusterId() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetCertificateFingerprint() []byte {
+	if x != nil {
+		return x.CertificateFingerprint
+	}
+	return nil
+}
+
 // Load holds counters since the store was opened. The increase of a busy time,
 // divided by that of elapsed_ns, is the utilization of that resource.
 type Load struct {
@@ -2483,7 +2555,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2567,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2580,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -2583,7 +2655,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2667,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2680,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -2654,7 +2726,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2738,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2751,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -2727,7 +2799,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2811,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2824,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -2782,7 +2854,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2866,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2879,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -2842,7 +2914,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2926,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2939,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -2894,7 +2966,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2978,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2991,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -2946,7 +3018,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3030,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3043,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -3001,7 +3073,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3085,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3098,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -3054,7 +3126,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3138,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3151,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -3113,7 +3185,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3197,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3210,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -3169,7 +3241,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3253,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3266,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -3231,7 +3303,7 @@ type RetainLogRequest struct {
 
 func (x *RetainLogRequest) Reset() {
 	*x = RetainLogRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3315,7 @@ func (x *RetainLogRequest) String() string {
 func (*RetainLogRequest) ProtoMessage() {}
 
 func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3328,7 @@ func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogRequest.ProtoReflect.Descriptor instead.
 func (*RetainLogRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RetainLogRequest) GetClusterId() uint64 {
@@ -3292,7 +3364,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3376,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3389,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CutRequest) GetClusterId() uint64 {
@@ -3352,7 +3424,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3436,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3449,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CutResponse) GetPositions() []*CutPosition {
@@ -3407,7 +3479,7 @@ type CutPosition struct {
 
 func (x *CutPosition) Reset() {
 	*x = CutPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3491,7 @@ func (x *CutPosition) String() string {
 func (*CutPosition) ProtoMessage() {}
 
 func (x *CutPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3504,7 @@ func (x *CutPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
 func (*CutPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CutPosition) GetShardId() uint32 {
@@ -3483,7 +3555,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3567,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3580,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -3577,7 +3649,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3661,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3674,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3626,7 +3698,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3710,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3723,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3704,7 +3776,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3788,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3801,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -3770,7 +3842,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3782,7 +3854,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3795,7 +3867,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -3846,7 +3918,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3930,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3943,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -3911,7 +3983,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +3995,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +4008,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -3986,7 +4058,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4070,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4083,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -4046,7 +4118,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4130,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4143,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4109,7 +4181,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4193,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4206,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4171,7 +4243,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4255,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4268,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -4268,7 +4340,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xda\x04\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xb1\x05\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -4285,7 +4357,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12,\n" +
-	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIdsJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"\x87\x01\n" +
+	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIds\x12U\n" +
+	"\x14revoked_certificates\x18F \x03(\v2\".onelog.node.v1.RevokedCertificateR\x13revokedCertificatesJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"Z\n" +
+	"\x12RevokedCertificate\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x87\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
@@ -4429,7 +4505,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
 	"lacksSpace\x12,\n" +
-	"\x12blocked_expiry_key\x18Z \x01(\fR\x10blockedExpiryKeyJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xd3\v\n" +
+	"\x12blocked_expiry_key\x18Z \x01(\fR\x10blockedExpiryKeyJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4469,7 +4545,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x184 \x01(\x04R\tdiskBytes\x12>\n" +
 	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x122\n" +
-	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x1a;\n" +
+	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x127\n" +
+	"\x17certificate_fingerprint\x18Z \x01(\fR\x16certificateFingerprint\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
@@ -4672,7 +4749,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4683,155 +4760,157 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*LogPosition)(nil),                 // 6: onelog.node.v1.LogPosition
 	(*Placement)(nil),                   // 7: onelog.node.v1.Placement
 	(*Topology)(nil),                    // 8: onelog.node.v1.Topology
-	(*ValidReplicas)(nil),               // 9: onelog.node.v1.ValidReplicas
-	(*Restore)(nil),                     // 10: onelog.node.v1.Restore
-	(*Member)(nil),                      // 11: onelog.node.v1.Member
-	(*Membership)(nil),                  // 12: onelog.node.v1.Membership
-	(*ExpiryDelay)(nil),                 // 13: onelog.node.v1.ExpiryDelay
-	(*VoterClock)(nil),                  // 14: onelog.node.v1.VoterClock
-	(*Absence)(nil),                     // 15: onelog.node.v1.Absence
-	(*Sighting)(nil),                    // 16: onelog.node.v1.Sighting
-	(*RecoveryOrigin)(nil),              // 17: onelog.node.v1.RecoveryOrigin
-	(*AppliedState)(nil),                // 18: onelog.node.v1.AppliedState
-	(*GraceBound)(nil),                  // 19: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 20: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 21: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 22: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 23: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 24: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 25: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 26: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 27: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 28: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 29: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 30: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 31: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 32: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 33: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 34: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 35: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 36: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 37: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 38: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 39: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 40: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 41: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 42: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 43: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 44: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 45: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 46: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 47: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 48: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 49: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 50: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 51: onelog.node.v1.Checksum
-	nil,                                 // 52: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 53: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 54: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 55: onelog.node.v1.RetainLogRequest.IndexesEntry
-	(*RepairPage_Entry)(nil),            // 56: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 57: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 58: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 59: onelog.node.v1.Decision
+	(*RevokedCertificate)(nil),          // 9: onelog.node.v1.RevokedCertificate
+	(*ValidReplicas)(nil),               // 10: onelog.node.v1.ValidReplicas
+	(*Restore)(nil),                     // 11: onelog.node.v1.Restore
+	(*Member)(nil),                      // 12: onelog.node.v1.Member
+	(*Membership)(nil),                  // 13: onelog.node.v1.Membership
+	(*ExpiryDelay)(nil),                 // 14: onelog.node.v1.ExpiryDelay
+	(*VoterClock)(nil),                  // 15: onelog.node.v1.VoterClock
+	(*Absence)(nil),                     // 16: onelog.node.v1.Absence
+	(*Sighting)(nil),                    // 17: onelog.node.v1.Sighting
+	(*RecoveryOrigin)(nil),              // 18: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 19: onelog.node.v1.AppliedState
+	(*GraceBound)(nil),                  // 20: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 21: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 22: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 23: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 24: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 25: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 26: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 27: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 28: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 29: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 30: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 31: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 32: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 33: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 34: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 35: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 36: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 37: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 38: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 39: onelog.node.v1.ShardRequest
+	(*RetainLogRequest)(nil),            // 40: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 41: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 42: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 43: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 44: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 45: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 46: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 47: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 48: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 49: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 50: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 51: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 52: onelog.node.v1.Checksum
+	nil,                                 // 53: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 54: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 55: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 56: onelog.node.v1.RetainLogRequest.IndexesEntry
+	(*RepairPage_Entry)(nil),            // 57: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 58: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 59: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 60: onelog.node.v1.Decision
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	52, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	53, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	5,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	10, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
-	9,  // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	11, // 7: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	15, // 8: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	17, // 9: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	13, // 10: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	14, // 11: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	16, // 12: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	12, // 13: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	22, // 14: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	21, // 15: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	21, // 16: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	19, // 17: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	20, // 18: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	58, // 19: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	59, // 20: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	12, // 21: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 22: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 23: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	25, // 24: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	53, // 25: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	27, // 26: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	6,  // 27: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	8,  // 28: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 29: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	12, // 30: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	54, // 31: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	35, // 32: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 33: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	35, // 34: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	55, // 35: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	42, // 36: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	11, // 37: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	35, // 38: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	46, // 39: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	18, // 40: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	56, // 41: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	57, // 42: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	43, // 43: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	18, // 44: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 45: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	36, // 46: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	24, // 47: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	28, // 48: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	28, // 49: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 50: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 51: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	29, // 52: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	30, // 53: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	31, // 54: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	32, // 55: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	33, // 56: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	34, // 57: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	37, // 58: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	49, // 59: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	45, // 60: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	45, // 61: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	45, // 62: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	39, // 63: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	38, // 64: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	40, // 65: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	38, // 66: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	50, // 67: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 68: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	26, // 69: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 70: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 71: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 72: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 73: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	12, // 74: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 75: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 76: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 77: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 79: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 80: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	44, // 81: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	49, // 82: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	47, // 83: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	48, // 84: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	3,  // 85: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	49, // 86: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	41, // 87: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	51, // 88: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	51, // 89: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 90: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	69, // [69:91] is the sub-list for method output_type
-	47, // [47:69] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	11, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	10, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
+	9,  // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
+	12, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	16, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	18, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	14, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	15, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	17, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	13, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	23, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	22, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	22, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	20, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	21, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	59, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	60, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	13, // 22: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 23: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 24: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	26, // 25: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	54, // 26: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	28, // 27: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	6,  // 28: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	8,  // 29: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 30: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	13, // 31: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	55, // 32: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	36, // 33: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 34: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	36, // 35: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	56, // 36: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	43, // 37: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	12, // 38: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	36, // 39: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	47, // 40: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	19, // 41: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	57, // 42: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	58, // 43: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	44, // 44: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	19, // 45: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 46: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	37, // 47: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	25, // 48: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	29, // 49: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	29, // 50: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 51: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 52: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	30, // 53: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	31, // 54: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	32, // 55: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	33, // 56: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	34, // 57: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	35, // 58: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	38, // 59: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	50, // 60: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	46, // 61: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	46, // 62: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	46, // 63: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	40, // 64: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	39, // 65: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	41, // 66: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	39, // 67: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	51, // 68: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 69: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	27, // 70: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 71: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 72: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 73: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 74: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	13, // 75: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 76: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 77: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 78: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 79: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 80: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 81: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	45, // 82: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	50, // 83: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	48, // 84: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	49, // 85: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	3,  // 86: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	50, // 87: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	42, // 88: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	52, // 89: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	52, // 90: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 91: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	70, // [70:92] is the sub-list for method output_type
+	48, // [48:70] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -4846,7 +4925,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,176 @@
+package api_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// startSecureCluster returns three nodes, of which the last has the certificate "third".
+func startSecureCluster(t *testing.T) secureCluster {
+	c := secureCluster{certificateDirectory: createCertificates(t)}
+	for _, arguments := range []string{"node third --host 127.0.0.1", "backup nightly"} {
+		commandLine{}.requireStatus(t, 0, append([]string{"cert", "--dir", string(c.certificateDirectory)}, strings.Fields(arguments)...)...)
+	}
+	for _, name := range []string{"node", "node", "third"} {
+		s := newServerProcess(t)
+		s.startProcess(t, c.newCommandLine(name), s.getArguments())
+		c.servers, c.endpoints = append(c.servers, s), append(c.endpoints, s.clientAddress)
+	}
+	created := c.runCommand(t, "admin", 0, "init", "--json", "--shards", "2", "--replicas", "3")
+	t.Setenv("ONELOG_CLUSTER_ID", getField(t, created.stdout, "cluster_id"))
+	c.runCommand(t, "owner", 0, "put", "{a}/secret", secretValue)
+	return c
+}
+
+func (c secureCluster) runCommand(t *testing.T, name string, expectedStatus int, arguments ...string) commandResult {
+	t.Helper()
+	return c.newCommandLine(name).requireStatus(t, expectedStatus, append(arguments, "--endpoints="+strings.Join(c.endpoints, ","))...)
+}
+
+func (c secureCluster) revokeCertificate(t *testing.T, name string, expectedStatus int) commandResult {
+	t.Helper()
+	return c.runCommand(t, "admin", expectedStatus, "cert", "revoke", c.getFiles(name).Certificate)
+}
+
+// restartServer returns once the node serves a read.
+func (c secureCluster) restartServer(t *testing.T, s *serverProcess, name string) {
+	s.launchProcess(t, c.newCommandLine(name), s.getArguments())
+	s.waitForLog(t, "listening")
+	c.newCommandLine("reader").requireStatus(t, 0, "get", "{a}/secret", "--endpoints="+s.clientAddress)
+}
+
+func TestRevoke_ClosesAndRefusesConnectionsOnEveryNode(t *testing.T) {
+	c := startSecureCluster(t)
+	first, stopped, owner := c.servers[0], c.servers[2], c.loadConfig(t, "owner")
+	topology, err := nodev1.NewNodeClient(first.dialGRPC(t, c.loadConfig(t, "admin"))).GetTopology(devtest.NewContext(t), &nodev1.Empty{})
+	require.NoError(t, err)
+	stopped.stopProcess(t)
+
+	get := &onelogv1.Operation{Type: request.Get, Key: []byte("{a}/secret")}
+	framed := first.openStream(t, rpc.Dialer{Network: network.TCP{}, TLS: owner}, topology.ClusterId)
+	require.NoError(t, sendOperations(framed, get))
+	stream, err := onelogv1.NewKVClient(first.dialGRPC(t, owner)).Stream(devtest.NewContext(t))
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&onelogv1.RequestBatch{Requests: []*onelogv1.Request{{Operations: []*onelogv1.Operation{get}}}}))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	web, err := tls.Dial("tcp", first.httpAddress, owner)
+	require.NoError(t, err)
+	defer web.Close()
+	_, err = io.WriteString(web, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	first.waitForLog(t, "address="+web.LocalAddr().String()+" port=http")
+
+	require.Contains(t, c.revokeCertificate(t, "owner", 0).stdout, "Nodes 3 have not confirmed")
+	c.revokeCertificate(t, "owner", 0)
+	require.GreaterOrEqual(t, strings.Count(first.readLog(t), `revoked certificate" principal=owner`), 3)
+	require.NoError(t, web.SetDeadline(time.Now().Add(devtest.GetTimeout(t))))
+	_, err = io.ReadAll(web)
+	require.False(t, errors.Is(err, os.ErrDeadlineExceeded), "the HTTP connection is open")
+	for err = nil; err == nil; {
+		_, err = stream.Recv()
+	}
+	require.Equal(t, codes.Unavailable, status.Code(err), err)
+	devtest.WaitUntil(t, "the framed connection is closed", func() bool { return sendOperations(framed, get) != nil })
+
+	c.restartServer(t, stopped, "third")
+	requireRefusal := func(s *serverProcess) {
+		for _, address := range []string{s.clientAddress, s.httpAddress} {
+			requireHandshake(t, address, owner, true)
+			requireHandshake(t, address, c.loadConfig(t, "writer"), false)
+		}
+		s.waitForLog(t, `"connection refused" principal=owner`)
+	}
+	for _, s := range c.servers {
+		requireRefusal(s)
+	}
+	c.runCommand(t, "owner", 1, "put", "{a}/secret", "changed", "--timeout", "1s")
+
+	for _, s := range c.servers {
+		s.stopProcess(t)
+	}
+	first.launchProcess(t, c.newCommandLine("node"), first.getArguments())
+	first.waitForLog(t, "listening")
+	devtest.WaitUntil(t, "the node has loaded its topology", func() bool {
+		_, err := nodev1.NewNodeClient(first.dialGRPC(t, c.loadConfig(t, "admin"))).GetTopology(devtest.NewContext(t), &nodev1.Empty{})
+		return err == nil
+	})
+	requireRefusal(first)
+}
+
+func TestRevoke_GuardsTheClusterAndRefusesANodesOldCertificate(t *testing.T) {
+	c := startSecureCluster(t)
+	require.Contains(t, c.revokeCertificate(t, "ca", 1).stderr, "is a CA")
+	require.Contains(t, c.revokeCertificate(t, "admin", 1).stderr, "the caller's own")
+	require.Contains(t, c.revokeCertificate(t, "node", 1).stderr, "nodes [1 2] use certificate")
+	require.Contains(t, c.runCommand(t, "admin", 1, "cert", "revoke", c.getFiles("owner").Key).stderr, "no PEM certificate")
+	require.Contains(t, c.runCommand(t, "admin", 1, "cert", "revoke", createCertificates(t).getFiles("owner").Certificate).stderr, "not issued by a CA")
+	require.Contains(t, c.runCommand(t, "owner", 1, "cert", "revoke", c.getFiles("reader").Certificate).stderr, "requires an administrator")
+
+	// After a renewal, the node's connections to its peers still have the old certificate.
+	old, oldPath := c.loadConfig(t, "third"), filepath.Join(t.TempDir(), "old.crt")
+	require.NoError(t, os.Link(c.getFiles("third").Certificate, oldPath))
+	commandLine{}.requireStatus(t, 0, "cert", "--dir", string(c.certificateDirectory), "node", "third", "--host", "127.0.0.1", "--renew")
+	c.servers[2].waitForLog(t, "reloaded TLS files")
+	c.runCommand(t, "admin", 0, "cert", "revoke", oldPath)
+	require.Regexp(t, `revoked certificate" principal=third address=`+c.servers[2].peerAddress+`|address=`+c.servers[0].peerAddress,
+		c.servers[0].readLog(t)+c.servers[2].readLog(t))
+	requireHandshake(t, c.servers[0].peerAddress, old, true)
+	// Writes now need the renewed node.
+	c.servers[1].stopProcess(t)
+	c.runCommand(t, "owner", 0, "put", "{a}/secret", "changed", "--timeout", devtest.GetTimeout(t).String())
+}
+
+func TestBackupRole_ReadsEverythingAndChangesNothing(t *testing.T) {
+	c := startSecureCluster(t)
+	c.runCommand(t, "nightly", 0, "status")
+	c.runCommand(t, "nightly", 0, "backup", filepath.Join(t.TempDir(), "backup"))
+	require.Contains(t, c.runCommand(t, "nightly", 0, "export", "-").stdout, secretValue)
+	require.Contains(t, c.runCommand(t, "nightly", 1, "put", "{a}/secret", "changed").stderr, "no write permission")
+
+	connection := c.servers[0].dialGRPC(t, c.loadConfig(t, "nightly"))
+	var allowed []string
+	for _, service := range []grpc.ServiceDesc{nodev1.Node_ServiceDesc, adminv1.Admin_ServiceDesc} {
+		var names []string
+		for _, method := range service.Methods {
+			names = append(names, method.MethodName)
+		}
+		for _, method := range service.Streams {
+			names = append(names, method.StreamName)
+		}
+		for _, name := range names {
+			err := connection.ClientConnInterface.Invoke(devtest.NewContext(t), "/"+service.ServiceName+"/"+name, &nodev1.Empty{}, &nodev1.Empty{})
+			if status.Code(err) != codes.PermissionDenied {
+				allowed = append(allowed, name)
+			}
+		}
+	}
+	require.ElementsMatch(t, []string{"GetStatus", "GetTopology", "GetPlan", "ReadShard", "ReadLogTail", "RetainLog", "TakeCut"}, allowed)
+
+	var logs string
+	for _, s := range c.servers {
+		logs += s.readLog(t)
+	}
+	require.Regexp(t, `"connection accepted" principal=nightly address=\S+ port=client serial_number=[0-9A-F]+`, logs)
+	require.Regexp(t, `"request denied" principal=nightly address=\S+ serial_number=[0-9A-F]+`, logs)
+	require.NotContains(t, logs, "{a}/secret")
+}
