@@ -43,7 +43,9 @@ func newCertificateCommand() *cobra.Command {
   onelog cert backup nightly
   onelog cert revoke certs/payments.crt`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return errors.New("expected cert ca, node, admin, backup, client or revoke") },
+		RunE: func(*cobra.Command, []string) error {
+			return errors.New("expected cert ca, node, admin, backup, client or revoke")
+		},
 	}
 	flags := command.PersistentFlags()
 	flags.StringVar(&options.directory, "dir", "certs", "directory with ca.crt and ca.key, which also receives NAME.crt and NAME.key")

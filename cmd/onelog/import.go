@@ -7,6 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,6 +30,7 @@ type importCommand struct {
 	*cobra.Command
 	flags                     *clientFlags
 	inputPath, checkpointPath string
+	format                    string
 	check, restart            bool
 	// checkpoint and checkpointLock are set once an import that can resume has started.
 	checkpoint     *bulk.Checkpoint
@@ -36,12 +40,14 @@ type importCommand struct {
 func newImportCommand() *cobra.Command {
 	c := &importCommand{Command: &cobra.Command{
 		Use:   "import FILE",
-		Short: "Write the records of a JSON Lines file",
+		Short: "Write the records of a JSON Lines or CSV file",
 		Long: `Write one record per line. FILE "-" is standard input.
 
   {"key": "{acct:7}/balance", "value": "100"}
   {"key": "token/1", "value_base64": "AP8=", "ttl": "24h"}
   {"key_base64": "/wA=", "value": "x", "expires_at": "2030-01-31T12:00:00Z"}
+
+A CSV file has a header with these names. Either format may be compressed with gzip.
 
 Existing keys are overwritten, and the last line of a key wins. The import stops
 at the first invalid line. After a failure, repeat the command to resume: no
@@ -50,6 +56,7 @@ record is written twice. An export that lacks its last line is an error.`,
 	}}
 	c.flags = addAdminFlags(c.Command, transferTimeout)
 	c.Flags().BoolVar(&c.check, "check", false, "validate every line and write nothing; needs no cluster")
+	c.Flags().StringVar(&c.format, "format", "", "jsonl or csv (default: csv for a name that ends in .csv or .csv.gz, else jsonl)")
 	c.Flags().BoolVar(&c.restart, "restart", false, "start at the first line instead of resuming")
 	c.Flags().StringVar(&c.checkpointPath, "checkpoint", "", "`file` that records the progress (default: in the user's cache directory; none for a pipe)")
 	c.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -60,6 +67,12 @@ record is written twice. An export that lacks its last line is an error.`,
 }
 
 func (c *importCommand) runImport() error {
+	if c.format == "" && strings.HasSuffix(strings.TrimSuffix(strings.ToLower(c.inputPath), ".gz"), ".csv") {
+		c.format = "csv"
+	}
+	if !slices.Contains([]string{"", "jsonl", "csv"}, c.format) {
+		return fmt.Errorf("--format is %q, expected jsonl or csv", c.format)
+	}
 	file, size, err := openImportFile(c.inputPath)
 	if err != nil {
 		return err
@@ -117,7 +130,7 @@ func openImportFile(path string) (file *os.File, size int64, err error) {
 		return nil, 0, err
 	}
 	if info.IsDir() {
-		return nil, 0, fmt.Errorf("%s is a directory, expected a JSON Lines file", path)
+		return nil, 0, fmt.Errorf("%s is a directory, expected a JSON Lines or CSV file", path)
 	}
 	if size = -1; info.Mode().IsRegular() {
 		size = info.Size()
@@ -130,10 +143,23 @@ func (c *importCommand) validateRecords(input io.Reader, size int64) (bulk.Impor
 	return c.importWithProgress(input, size, bulk.ImportOptions{})
 }
 
+// countingReader measures progress in the unit of the file's size, which a position in converted input lacks.
+type countingReader struct {
+	io.Reader
+	byteCount atomic.Int64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	size, err := r.Reader.Read(buffer)
+	r.byteCount.Add(int64(size))
+	return size, err
+}
+
 func (c *importCommand) importWithProgress(input io.Reader, size int64, options bulk.ImportOptions) (bulk.ImportSummary, error) {
 	progress := bulk.NewProgress(os.Stderr, size, "bytes")
-	options.OnProgress = func(position bulk.Position) { progress.SetCount(position.ByteCount) }
-	summary, err := bulk.Import(c.Context(), input, options)
+	counter := &countingReader{Reader: input}
+	options.IsCSV, options.OnProgress = c.format == "csv", func(bulk.Position) { progress.SetCount(counter.byteCount.Load()) }
+	summary, err := bulk.Import(c.Context(), counter, options)
 	progress.Close()
 	if err != nil && c.Context().Err() != nil {
 		err = errors.New("interrupted")

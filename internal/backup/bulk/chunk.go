@@ -26,7 +26,7 @@ const (
 // Position identifies a prefix of the input, which ends after a whole line.
 type Position struct {
 	LineCount uint64 `json:"line_count"`
-	// ByteCount and Checksum describe the prefix as UTF-8 without a byte order mark.
+	// ByteCount and Checksum describe the prefix as JSON Lines in UTF-8 without a byte order mark.
 	ByteCount int64  `json:"byte_count"`
 	Checksum  uint64 `json:"checksum"`
 	// OpenExportCount is the number of exports that begin in the prefix, minus those that end in it.
@@ -91,7 +91,7 @@ type chunkReader struct {
 }
 
 func newChunkReader(input io.Reader) *chunkReader {
-	return &chunkReader{input: bufio.NewReaderSize(newTextReader(input), maxLineSize), digest: xxhash.New()}
+	return &chunkReader{input: bufio.NewReaderSize(input, maxLineSize), digest: xxhash.New()}
 }
 
 // skipPrefix reads the prefix instead of seeking, to prove that it is unchanged and to add its keys to expiring.

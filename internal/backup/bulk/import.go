@@ -27,6 +27,8 @@ type ImportOptions struct {
 	Checkpoint *Checkpoint
 	// Timeout bounds the wait for one write, and the retries while no write is accepted. 0 means DefaultTimeout.
 	Timeout time.Duration
+	// IsCSV selects CSV with a header instead of JSON Lines.
+	IsCSV bool
 	// OnProgress, if set, is called whenever a longer prefix is durable.
 	OnProgress func(Position)
 
@@ -60,7 +62,7 @@ type pendingChunk struct {
 	done <-chan uint64
 }
 
-// Import writes the records of input. At an invalid line it returns a *LineError
+// Import writes the records of input, which may be compressed with gzip. At an invalid line it returns a *LineError
 // after it has written all earlier lines, and no later one. After an error, a
 // read of input may still be in progress.
 func Import(ctx context.Context, input io.Reader, options ImportOptions) (ImportSummary, error) {
@@ -69,6 +71,10 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 		resumed = options.Checkpoint.content
 	}
 	options.id, options.ShardCount = resumed.ImportID, max(options.ShardCount, 1)
+	input = newTextReader(newGzipReader(input))
+	if options.IsCSV {
+		input = &csvConverter{input: input}
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	chunks, pending := make(chan *chunk, pipelineDepth), make(chan pendingChunk, pipelineDepth)
 	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.

@@ -1,4 +1,4 @@
-// Package bulk imports and exports records as JSON Lines.
+// Package bulk imports and exports records as JSON Lines, and imports CSV.
 package bulk
 
 import (
@@ -152,7 +152,7 @@ func (d *lineDecoder) decodeObject(line []byte) (r record, err error) {
 	d.input = *bytes.NewBuffer(line)
 	d.decoder.Reset(&d.input)
 	if token, err := d.decoder.ReadToken(); err != nil || token.Kind() != '{' {
-		return r, errors.New(`expected one JSON object per line, such as {"key": "k", "value": "v"}`)
+		return r, errors.New(`expected one JSON object per line, such as {"key": "k", "value": "v"}; CSV needs --format csv`)
 	}
 	for {
 		token, err := d.decoder.ReadToken()
@@ -272,12 +272,24 @@ func (d *lineDecoder) decodeText(value jsontext.Value) []byte {
 	return d.arena[start:len(d.arena):len(d.arena)]
 }
 
-// parseExpiry rounds up to milliseconds, so that nothing expires early.
-func parseExpiry(text string) (uint64, error) {
-	// RFC 3339 allows a space in place of the T, and SQL dumps use it.
-	expiry, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1))
+// expiryLayouts are RFC 3339, and the further offsets that PostgreSQL and strftime write.
+var expiryLayouts = []string{time.RFC3339, "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05Z07:00:00", "2006-01-02T15:04:05Z0700"}
+
+// parseExpiry rounds up to milliseconds, so that nothing expires early. It returns 0 for PostgreSQL's "infinity".
+func parseExpiry(text string) (expiresAtMs uint64, err error) {
+	if text == "infinity" {
+		return 0, nil
+	}
+	var expiry time.Time
+	for _, layout := range expiryLayouts {
+		// RFC 3339 allows a space in place of the T, and SQL dumps use it.
+		expiry, err = time.Parse(layout, strings.Replace(text, " ", "T", 1))
+		if err == nil {
+			break
+		}
+	}
 	if err != nil {
-		return 0, fmt.Errorf("expires_at %.40q is not an RFC 3339 time with a zone, such as 2030-01-31T12:00:00Z", text)
+		return 0, fmt.Errorf("expires_at %.40q is not an RFC 3339 time with a zone, such as 2030-01-31T12:00:00Z or 2030-01-31 12:00:00+00", text)
 	}
 	unixMs := expiry.Add(time.Millisecond - 1).UnixMilli()
 	if unixMs <= 0 {
