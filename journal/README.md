@@ -260,6 +260,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
 | recovery | [Writes during a repeated recovery leave a shard short of replicas (open)](writes-split-repeated-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
+| replication | [Control traffic that grew with an overload](control-traffic-under-overload.md) | current |
 | retries | [A retry that was late by a step back applied again](call-age.md) | current |
 | retries | [A clock that was a few seconds ahead let a repeat apply again](calls-dated-by-a-later-clock.md) | current |
 | retries | [A node without cluster time dated a call by its wall clock](calls-dated-by-a-wall-clock.md) | current |
