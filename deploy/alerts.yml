@@ -109,6 +109,14 @@ groups:
           summary: "A shard's time is {{ $value | humanizeDuration }} ahead of the clocks"
           description: "Its time cannot be set back, so TTLs last too long and session writes may fail. 'onelog status' names the shards."
           runbook: docs/runbooks/shard-time-ahead.md
+      - alert: OneLogExpiryBlocked
+        expr: sum by (job) (onelog_blocked_expiry_shards) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The on_expiry of a record cannot apply on {{ $value }} shards"
+          description: "The record stays, so a hold is not refunded. 'onelog status --json' names it as blocked_expiry_key."
+          runbook: docs/runbooks/expiry-blocked.md
       - alert: OneLogAwaitsAcceptClock
         expr: max by (job) (onelog_awaits_accept_clock) > 0
         for: 1m

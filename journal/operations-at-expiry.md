@@ -21,6 +21,17 @@ status: current
 An import would have lost money. A due hold runs at once, and the line of its balance could overwrite the refund. So an export puts such a record
 after the keys that it changes, and a batch of an import writes it last. The export holds those lines in memory until the end of their slot.
 
+## Measurement
+
+Three nodes and 16 shards on one shared host. 100,000 holds expire within one second, and the client then polls only the balances. Three runs each:
+
+| Accounts | All refunds seen, after the last deadline |
+|---|---|
+| 1,000 | 0.36, 0.40 and 0.65 s, with one read per account in sequence |
+| 1 | 0.27, 0.32 and 0.84 s |
+
+The simulation of holds first hung with 5 of about 75 seeds. It lacked the `trust-disks` that the other simulations run after a lost disk and a reboot.
+
 ## Not built
 
-Overdue operations do not wait for an operator after a restore or `recover`. No alert reports a blocked record, and `chaos` and `bench` take no holds.
+Overdue operations do not wait for an operator after a restore or `recover`. `bench` has no workload of holds.

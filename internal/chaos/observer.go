@@ -88,6 +88,9 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 	o.stopWorkload = startInBackground(ctx, o.workload.Run)
 	o.stopProbes = startInBackground(ctx, func(ctx context.Context) {
 		defer startInBackground(ctx, func(ctx context.Context) { o.runDuplicateBursts(ctx, options.Seed) })()
+		if config.HasStatements {
+			defer startInBackground(ctx, func(ctx context.Context) { o.runHolds(ctx, options.Seed) })()
+		}
 		o.probes.runLoops(ctx, o.clients[0], o.nodes)
 	})
 	return o, nil

@@ -14,6 +14,7 @@ import (
 const (
 	checkAcknowledged = "replicas_see_acknowledged"
 	checkDuplicates   = "concurrent_retries_agree"
+	checkHolds        = "holds_settle_once"
 	checkEquality     = "replicas_equal"
 	checkCaughtUp     = "no_read_before_catch_up"
 	checkNoMajority   = "refusal_without_majority"
@@ -35,7 +36,7 @@ var promises = []struct {
 	{"1. Acknowledged writes are durable", []string{history.CheckExactlyOnce, checkAcknowledged, checkEquality}},
 	{"2. Operations are linearizable and run exactly once", []string{
 		history.CheckLinearizable, history.CheckRetries, checkDuplicates, history.CheckVersions, history.CheckExpiry, history.CheckErrors,
-		history.CheckSerializable, history.CheckConservation,
+		history.CheckSerializable, history.CheckConservation, checkHolds,
 	}},
 	{"3. A restarted replica catches up before it serves reads", []string{checkCaughtUp}},
 	{"4. A shard without a majority refuses requests", []string{checkNoMajority}},

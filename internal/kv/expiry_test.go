@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,10 +27,7 @@ func (s *testShard) readRecord(key string) *onelogv1.Result {
 
 // listRecords returns the applied records.
 func (s *testShard) listRecords() mapEngine {
-	records := mapEngine{}
-	for key, record := range s.engine {
-		records[key] = record
-	}
+	records := maps.Clone(s.engine)
 	tables := s.state.GetMemtables()
 	for index := len(tables) - 1; index >= 0; index-- {
 		if tables[index] != nil {
@@ -154,6 +152,40 @@ func TestOnExpiry_RunsTheOperationsOfTheRecordThatReplacedOneDuringAFetch(t *tes
 	require.Equal(t, "7", string(shard.readRecord(refundKey).Value))
 }
 
+func TestOnExpiry_RunsInBatchesBeforeAScanShowsItsRange(t *testing.T) {
+	const holdCount = maxExpiryCount + 10
+	shard := newTestShard(t)
+	for index := range holdCount {
+		shard.executeRequest(buildHold(t, fmt.Sprint("{p}/hold/", index), 100, 1))
+	}
+	shard.executeRequest(buildHold(t, "{p}/hold/later", 101, 1))
+	shard.flushAll()
+	shard.now += 100
+	task := newTask(&onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte("{p}/hold/"), Limit: 1000}})
+	scanPage := func() (*onelogv1.Response, ReadStatus) {
+		// The engine's steps pass far more deleted records than those of boundedView.
+		view := &boundedView{records: shard.listRecords()}
+		maps.DeleteFunc(view.records, func(_ string, record []byte) bool { return len(record) == 0 })
+		view.lower, view.upper = task.GetScanBounds()
+		response, status, err := task.ScanRecords(view, shard.state.time, shard.now)
+		require.NoError(t, err)
+		return response, status
+	}
+	for range 2 {
+		_, status := scanPage()
+		require.Equal(t, ReadNeedsExpiry, status)
+		for !shard.evaluator.ExpireRecords(task, shard.now, &shard.scratch) {
+			shard.fetchRecords(task)
+		}
+		shard.applyAll()
+	}
+	response, status := scanPage()
+	require.Equal(t, ReadDone, status)
+	require.Len(t, response.Results, 1)
+	require.EqualValues(t, 1101, response.Results[0].ExpiresAtMs)
+	require.Equal(t, fmt.Sprint(holdCount), string(shard.readRecord(refundKey).Value))
+}
+
 func TestOnExpiry_IsPartOfTheFingerprint(t *testing.T) {
 	var scratch Scratch
 	require.NotEqual(t, computeFingerprint(buildHold(t, "{p}", 1, 1).Operations, &scratch), computeFingerprint(buildHold(t, "{p}", 1, 2).Operations, &scratch))
@@ -190,7 +222,8 @@ func TestOnExpiry_RunsOnceUnlessItsRecordIsReplacedOrDeleted(t *testing.T) {
 			"replace": func(t *rapid.T) {
 				key := drawKey(t)
 				endHold(key)
-				shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: rapid.SampledFrom([]onelogv1.OperationType{request.Put, request.Delete}).Draw(t, "type"), Key: []byte(key)}}})
+				operationType := rapid.SampledFrom([]onelogv1.OperationType{request.Put, request.Delete}).Draw(t, "type")
+				shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: operationType, Key: []byte(key)}}})
 			},
 			"read": func(t *rapid.T) {
 				key := drawKey(t)

@@ -3,6 +3,7 @@ package api_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
@@ -46,13 +48,13 @@ func TestOnExpiry(t *testing.T) {
 				_, err := goClient.Transact(ctx, holds)
 				require.NoError(t, err)
 			}
-			// An ordinary TTL that starts later shows when the holds are due by the cluster's time.
-			_, err := goClient.Put(ctx, "{r}/token", nil, client.WithTTL(time.Millisecond))
-			require.NoError(t, err)
-			devtest.WaitUntil(t, "the token has expired", func() bool {
-				_, err := goClient.Get(ctx, "{r}/token")
-				return errors.Is(err, client.ErrNotFound)
-			})
+			// The holds of one transaction have one deadline.
+			for batch := range 3 {
+				devtest.WaitUntil(t, "a hold of each transaction has expired", func() bool {
+					_, err := goClient.Get(ctx, fmt.Sprint("{r}/hold/", round, batch, 0))
+					return errors.Is(err, client.ErrNotFound)
+				})
+			}
 			page, err := goClient.ScanPage(ctx, "{r}/hold/", "", 1000, client.WithConsistency(consistency))
 			require.NoError(t, err)
 			if consistency == client.Linearizable {
@@ -74,7 +76,12 @@ func TestOnExpiry(t *testing.T) {
 		require.NoError(t, err)
 		isReported := func() bool { return strings.Contains(c.requireStatus(t, 0, "status").stdout, "on_expiry cannot apply") }
 		devtest.WaitUntil(t, "status reports the record", isReported)
-		require.Contains(t, c.requireStatus(t, 0, "status", "--json").stdout, `{b}/hold`)
+		devtest.WaitUntil(t, "its key is in the JSON", func() bool { return strings.Contains(c.requireStatus(t, 0, "status", "--json").stdout, "{b}/hold") })
+		devtest.WaitUntil(t, "its leader has the metric", func() bool {
+			return slices.ContainsFunc(cluster.GetNodes(), func(node devcluster.Node) bool {
+				return strings.Contains(newHTTPClient(node).RequireStatus(t, 200, "GET", "/metrics", "").Body, "onelog_blocked_expiry_shards 1")
+			})
+		})
 		require.Equal(t, "{b}/hold\t5\n", c.requireStatus(t, 0, "scan", "{b}/hold", "--consistency", "follower").stdout)
 		require.Equal(t, "5", c.requireStatus(t, 0, "get", "{b}/hold").stdout)
 		c.requireStatus(t, 0, "put", "{b}/balance", "1")

@@ -15,6 +15,11 @@ var onExpiryMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline"}},
 	},
 	{
+		name:         "scan_shows_due_record",
+		replacements: []replacement{{"internal/kv/read.go", "if isDue(record, now) &&", "if false &&"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsInBatchesBeforeAScanShowsItsRange"}},
+	},
+	{
 		name:         "on_expiry_of_replaced_record_runs",
 		replacements: []replacement{{"internal/kv/expiry.go", "task.version != current.Version", "task.version == 0"}},
 		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsTheOperationsOfTheRecordThatReplacedOneDuringAFetch"}},

@@ -9,11 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-func waitForValue(t *testing.T, store *client.Client, key, expected string) {
+// waitForRefund waits until key has its initial 100 plus one refund of 25.
+func waitForRefund(t *testing.T, store *client.Client, key string) {
+	const expected = "125"
 	devtest.WaitUntil(t, key+" is "+expected, func() bool {
 		record, _ := store.Get(devtest.NewContext(t), key)
 		return string(record.Value) == expected
@@ -34,7 +37,7 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 	exported, backupDirectory := source.RequireSuccess("export", "-"), filepath.Join(t.TempDir(), "backup")
 	source.RequireSuccess("backup", backupDirectory)
 	require.Less(t, strings.Index(exported, `{"key":"{a}/refunded"`), strings.Index(exported, `{"key":"{a}/hold/long"`))
-	waitForValue(t, store, "{a}/refunded", "125")
+	waitForRefund(t, store, "{a}/refunded")
 
 	imported, restored := startSingleNode(t, 3), source.StartEmptyNodes(1)
 	importText(t, imported, exported)
@@ -45,16 +48,36 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 	_, longLine, _ = strings.Cut(longLine, `"expires_at"`)
 	require.Contains(t, longLine, "on_expiry")
 	for _, target := range []*clustertest.Cluster{imported, restored} {
-		waitForValue(t, target.NewClient(), "{a}/refunded", "125")
+		waitForRefund(t, target.NewClient(), "{a}/refunded")
 		again := target.RequireSuccess("export", "-")
 		require.Contains(t, again, longLine)
 		require.NotContains(t, again, "hold/short")
 	}
 }
 
+func TestOnExpiry_RunsAfterARecovery(t *testing.T) {
+	c := startCluster(t, devcluster.Options{ShardCount: 1})
+	// The hold is blocked, so that it is still there at the recovery.
+	_, err := c.NewClient().Transact(devtest.NewContext(t), []client.Operation{
+		client.Put("{a}/balance", []byte("text")),
+		client.Put("{a}/hold", nil, client.WithTTL(time.Millisecond), client.OnExpiry(client.Increment("{a}/balance", 25))),
+	})
+	require.NoError(t, err)
+	// The comparison shows that the survivor has the hold.
+	c.RequireSuccess("verify")
+	c.WipeNode(2)
+	c.WipeNode(3)
+	require.NoError(t, c.Restart(2))
+	require.NoError(t, c.Restart(3))
+	c.RequireSuccess("recover", "--accept-data-loss")
+	c.WaitHealthy()
+	c.RequireSuccess("put", "{a}/balance", "100")
+	waitForRefund(t, c.NewClient(), "{a}/balance")
+}
+
 func TestImport_RunsTheOnExpiryOfADueLine(t *testing.T) {
 	target := startSingleNode(t, 2)
 	importText(t, target, `{"key": "{a}/balance", "value": "100"}`+"\n"+
 		`{"key": "{a}/hold", "value": "", "expires_at": "2020-01-01T00:00:00Z", "on_expiry": [{"increment": {"key": "{a}/balance", "delta": 25}}]}`)
-	waitForValue(t, target.NewClient(), "{a}/balance", "125")
+	waitForRefund(t, target.NewClient(), "{a}/balance")
 }

@@ -34,6 +34,8 @@ func TestStatements_KeepTheirOrderAndCancellationsThroughImportRestoreAndRecover
 	restored := source.StartEmptyNodes(1)
 	restored.RequireSuccess("restore", backupDirectory, "--replicas", "1")
 	restored.WaitHealthy()
+	// The comparison shows that the survivor has every write.
+	source.RequireSuccess("verify")
 	source.WipeNode(2)
 	source.WipeNode(3)
 	require.NoError(t, source.Restart(2))
