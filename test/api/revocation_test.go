@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"crypto/tls"
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -84,8 +83,11 @@ func TestRevoke_ClosesAndRefusesConnectionsOnEveryNode(t *testing.T) {
 	c.revokeCertificate(t, "owner", 0)
 	require.GreaterOrEqual(t, strings.Count(first.readLog(t), `revoked certificate" principal=owner`), 3)
 	require.NoError(t, web.SetDeadline(time.Now().Add(devtest.GetTimeout(t))))
-	_, err = io.ReadAll(web)
-	require.False(t, errors.Is(err, os.ErrDeadlineExceeded), "the HTTP connection is open")
+	// On a closed connection, either call may fail.
+	_, _ = io.WriteString(web, "GET /late HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+	replies, err := io.ReadAll(web)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.NotContains(t, string(replies), "unknown_path")
 	for err = nil; err == nil; {
 		_, err = stream.Recv()
 	}
@@ -109,11 +111,7 @@ func TestRevoke_ClosesAndRefusesConnectionsOnEveryNode(t *testing.T) {
 		s.stopProcess(t)
 	}
 	first.launchProcess(t, c.newCommandLine("node"), first.getArguments())
-	first.waitForLog(t, "listening")
-	devtest.WaitUntil(t, "the node has loaded its topology", func() bool {
-		_, err := nodev1.NewNodeClient(first.dialGRPC(t, c.loadConfig(t, "admin"))).GetTopology(devtest.NewContext(t), &nodev1.Empty{})
-		return err == nil
-	})
+	c.waitForTopology(t, first)
 	requireRefusal(first)
 }
 
@@ -132,8 +130,7 @@ func TestRevoke_GuardsTheClusterAndRefusesANodesOldCertificate(t *testing.T) {
 	commandLine{}.requireStatus(t, 0, "cert", "--dir", string(c.certificateDirectory), "node", "third", "--host", "127.0.0.1", "--renew")
 	c.servers[2].waitForLog(t, "reloaded TLS files")
 	c.runCommand(t, "admin", 0, "cert", "revoke", oldPath)
-	require.Regexp(t, `revoked certificate" principal=third address=`+c.servers[2].peerAddress+`|address=`+c.servers[0].peerAddress,
-		c.servers[0].readLog(t)+c.servers[2].readLog(t))
+	require.Contains(t, c.servers[0].readLog(t), `revoked certificate" principal=third`)
 	requireHandshake(t, c.servers[0].peerAddress, old, true)
 	// Writes now need the renewed node.
 	c.servers[1].stopProcess(t)
@@ -173,4 +170,28 @@ func TestBackupRole_ReadsEverythingAndChangesNothing(t *testing.T) {
 	require.Regexp(t, `"connection accepted" principal=nightly address=\S+ port=client serial_number=[0-9A-F]+`, logs)
 	require.Regexp(t, `"request denied" principal=nightly address=\S+ serial_number=[0-9A-F]+`, logs)
 	require.NotContains(t, logs, "{a}/secret")
+}
+
+// The controller needs the starting node's vote, so it cannot have sent the list when that node has just loaded its topology.
+func TestRevoke_HoldsOnAStartingNodeBeforeItUsesItsTopology(t *testing.T) {
+	c := startSecureCluster(t)
+	informed, stale := c.servers[0], c.servers[2]
+	stale.stopProcess(t)
+	c.revokeCertificate(t, "owner", 0)
+	c.servers[1].stopProcess(t)
+	informed.stopProcess(t)
+	informed.launchProcess(t, c.newCommandLine("node"), informed.getArguments())
+	c.waitForTopology(t, informed)
+	stale.launchProcess(t, c.newCommandLine("third"), stale.getArguments())
+	c.waitForTopology(t, stale)
+	requireHandshake(t, stale.clientAddress, c.loadConfig(t, "owner"), true)
+}
+
+func (c secureCluster) waitForTopology(t *testing.T, s *serverProcess) {
+	s.waitForLog(t, "listening")
+	node := nodev1.NewNodeClient(s.dialGRPC(t, c.loadConfig(t, "admin")))
+	devtest.WaitUntil(t, "the node has loaded its topology", func() bool {
+		_, err := node.GetTopology(devtest.NewContext(t), &nodev1.Empty{})
+		return err == nil
+	})
 }

@@ -10,6 +10,11 @@ var revocationMutations = []mutation{
 		tests:        []testName{{"test/api", "TestRevoke_ClosesAndRefusesConnectionsOnEveryNode"}},
 	},
 	{
+		name:         "starting_node_uses_only_its_stored_revocations",
+		replacements: []replacement{{"internal/daemon/revocation.go", "c.Credentials.ApplyRevocations(topology)", ""}},
+		tests:        []testName{{"test/api", "TestRevoke_HoldsOnAStartingNodeBeforeItUsesItsTopology"}},
+	},
+	{
 		name:         "backup_role_calls_every_method",
 		replacements: []replacement{{"internal/server/grpc.go", " && isBackupMethod(info.FullMethodName)", ""}},
 		tests:        []testName{{"test/api", "TestBackupRole_ReadsEverythingAndChangesNothing"}},
