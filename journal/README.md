@@ -145,6 +145,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
 | client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
 | client | [The transfer example created and stranded money](transfer-example.md) | current |
+| clocks | [A test of the first write after a rewind depended on its schedule](first-write-after-rewind.md) | current |
 | commands | [The server did not start in common environments](common-environments.md) | current |
 | commands | [Input that was silently misread](misread-input.md) | current |
 | commands | [A URL was taken for a local path](paths-are-local.md) | current |

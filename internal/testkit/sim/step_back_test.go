@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +50,17 @@ func TestStepBack_RevivesNoRecordOfAnIdleShard(t *testing.T) {
 func TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.rewindShardTime()
+		// Each replica counts the epoch's age from when it applied the rewind, and any of them can become the leader.
+		s.waitUntil(time.Second, "equal applied indexes", func() error {
+			var indexes []uint64
+			for _, machine := range s.nodes {
+				indexes = append(indexes, findReplica(machine.requireStatus(), testedShard).AppliedIndex)
+			}
+			if slices.Min(indexes) != slices.Max(indexes) {
+				return fmt.Errorf("the applied indexes are %v", indexes)
+			}
+			return nil
+		})
 		time.Sleep(100 * time.Millisecond)
 		for _, machine := range s.nodes {
 			machine.stallDisk(4*time.Second, isLogFile)
