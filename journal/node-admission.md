@@ -24,6 +24,16 @@ A trace of the controller's counts, every 50 ms, showed three causes:
 
 ## Result
 
+The final version, `96d8f62`, on an idle host with five nodes on five cores. Three runs, which alternated for 2,000 clients.
+
+| Clients | Version | Capacity, writes/s | Writes/s under overload | p50, ms | p99, ms | Unknown outcomes in 4 s |
+|---|---|---|---|---|---|---|
+| 60 | New | 156,000, 165,000, 147,000 | 179,000, 116,000, 179,000 | 65, 79, 108 | 381, 528, 459 | 0 |
+| 2,000 | Before | 53,000, 85,000, 71,000 | 26,000, 55,000, 61,000 | 1,081, 1,081, 1,028 | 1,229, 1,434, 1,212 | 471,000, 910,000, 238,000 |
+| 2,000 | New | 89,000, 79,000, 114,000 | 66,000, 71,000, 72,000 | 50, 45, 42 | 344, 167, 168 | 0 |
+
+The first 2 s of an overload had a p99 of up to 1.1 s. The runs of that version with 2,000 clients on one core did not end within the time limit of the benchmark.
+
 An idle host, five nodes on one core, three alternating runs, at `e5db6cc`. That version has the controller and the ratio, but not the rules for sockets.
 
 | Clients | Version | Capacity, writes/s | Goodput | p99, ms | Unknown outcomes in 3 s |
@@ -36,7 +46,7 @@ An idle host, five nodes on one core, three alternating runs, at `e5db6cc`. That
 | 2,000 | Before, two runs | 37,000, 35,000 | 0, 0 | The timeout | 431,000, 333,000 |
 | 2,000 | New | 24,000, 24,000, 23,000 | 640, 520, 970 | The timeout | 170,000, 177,000, 182,000 |
 
-The closed-loop rate of 2,000 clients was a third lower with the controller. The likely cause is the retries of refusals, and that was not examined.
+The closed-loop rate of 2,000 clients was a third lower with the controller. The likely cause is the retries of refusals, and that was not examined. The final version did not show it on five cores.
 
 The final version in simulated time, where a refusal is free and the node finishes 2,000 writes/s:
 
@@ -87,7 +97,7 @@ The constants come from the model in `controller_test.go`. These are its goodput
 
 ## Open
 
-- The p99 of 100 ms and the goodput of 90% are missed with real processes.
+- With real processes the p99 of 100 ms is missed, and the goodput of 90% is missed in four of the six final runs. The recovery was timed only in simulations.
 - Ratios per shard would replace the two remaining limiters.
 - The limit counts requests and not bytes, and an overload with large values was not run.
 - A node does not count what its clients shed in a metric.
