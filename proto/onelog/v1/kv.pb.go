@@ -1858,7 +1858,7 @@ type ResponseBatch struct {
 	Routing *Routing `protobuf:"bytes,4,opt,name=routing,proto3" json:"routing,omitempty"`
 	// At first the leaders of all shards that have a replica on the sender, and then at least those that have changed.
 	Leaders []*Leadership `protobuf:"bytes,5,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	// The node is overloaded. For 1 s, or until its next batch, the client should refuse this share of
+	// The node is overloaded. Until its next batch, or for 1 s if it owes no response, the client should refuse this share of
 	// its new writes and reads for the node, chosen at random, instead of sending them. At most 990.
 	ShedWritePermille uint32 `protobuf:"varint,8,opt,name=shed_write_permille,json=shedWritePermille,proto3" json:"shed_write_permille,omitempty"`
 	ShedReadPermille  uint32 `protobuf:"varint,9,opt,name=shed_read_permille,json=shedReadPermille,proto3" json:"shed_read_permille,omitempty"`
