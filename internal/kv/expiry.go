@@ -80,7 +80,7 @@ func newExpiryTask(key, timerKey []byte) *expiryTask {
 
 func (t *expiryTask) setOperations(key []byte, onExpiry []*onelogv1.Operation) {
 	removal := &onelogv1.Operation{Type: request.Delete, Key: key, Condition: onelogv1.Condition_CONDITION_PRESENT}
-	t.Task = Task{}
+	t.Task = Task{isExpiry: true}
 	// Only timers and imports depend on which data shard it is.
 	t.Initialize(1, 1, &onelogv1.Request{Operations: append([]*onelogv1.Operation{removal}, onExpiry...)})
 }

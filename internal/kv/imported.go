@@ -82,8 +82,7 @@ func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, current
 	}
 	e.lastVersion = max(e.lastVersion, version)
 	switch {
-	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0, operation.Type == request.PutWithOnExpiry:
-		// A logged deletion ends a record with on_expiry, and removes the fence then.
+	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0:
 	case operation.TtlMs != 0 || imported.ImportId == 0 || currentVersion != 0 || version != imported.Version:
 		// The expiry would hide a version, or a content, that the import's input does not contain.
 		e.removeFence()
@@ -103,6 +102,12 @@ func (e *Evaluator) ensureFence(importID uint64) *nodev1.ImportFence {
 
 func (e *Evaluator) setFence(fence *nodev1.ImportFence) {
 	e.importFence, e.entry = fence, appendFenceEffect(e.entry, fence, e.lastVersion)
+}
+
+// isImportedUnderFence reports whether the import that the fence names has stored record, which has on_expiry. Every other
+// write of such a record removes the fence. Its expiry may keep the fence, because that import lists no key that it changes later.
+func (e *Evaluator) isImportedUnderFence(record keyspace.Record) bool {
+	return e.importFence != nil && record.Version > e.importFence.Version
 }
 
 // removeFence accompanies a write that makes a key absent, now or at its expiry.

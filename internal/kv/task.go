@@ -13,6 +13,8 @@ type Task struct {
 	// slot is that of the scan, or of the first operation, which scopes the request's identity.
 	slot               uint16
 	isWrite, hasAppend bool
+	// isExpiry is set in an expiryTask.
+	isExpiry bool
 	// timerSlot is set if an operation has on_expiry.
 	timerSlot uint16
 	// expiries is nil until the task finds a due record, or is a sweep.

@@ -78,6 +78,8 @@ type chunk struct {
 	counter numberedRecord
 	// exportDelta is the sum over the lines before err.
 	exportDelta int
+	// boundaryLineNumbers lists the lines that begin or end an export.
+	boundaryLineNumbers []uint64
 	// hasInvalidLastLine is set if err is about the last line of data.
 	hasInvalidLastLine bool
 }
@@ -95,7 +97,7 @@ func newChunkReader(input io.Reader) *chunkReader {
 }
 
 // skipPrefix reads the prefix instead of seeking, to prove that it is unchanged and to add its keys to expiring.
-func (r *chunkReader) skipPrefix(prefix Position, expiring expiringKeys) error {
+func (r *chunkReader) skipPrefix(prefix Position, expiring *expiringKeys) error {
 	if prefix == (Position{}) {
 		return nil
 	}
@@ -170,6 +172,9 @@ func (c *chunk) decodeLines(shardCount uint32) {
 		}
 		if decoded.versionCounter != 0 {
 			c.exportDelta += decoded.exportDelta
+			if decoded.exportDelta != 0 {
+				c.boundaryLineNumbers = append(c.boundaryLineNumbers, lineNumber)
+			}
 			if decoded.versionCounter > c.counter.versionCounter {
 				c.counter = numberedRecord{record: decoded, lineNumber: lineNumber}
 			}

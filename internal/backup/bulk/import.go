@@ -78,7 +78,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	group, groupCtx := errgroup.WithContext(ctx)
 	chunks, pending := make(chan *chunk, pipelineDepth), make(chan pendingChunk, pipelineDepth)
 	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.
-	expiring := expiringKeys{}
+	expiring := newExpiringKeys()
 	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, expiring, chunks)
 
 	var progressTime atomic.Pointer[time.Time]
@@ -110,7 +110,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 
 // readChunks starts the decoding of each chunk, and closes chunks after the last.
 // The first chunks end at repeatedEnds, as in the run that sent them before. It uses expiring only before the first.
-func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, expiring expiringKeys, chunks chan<- *chunk) {
+func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, expiring *expiringKeys, chunks chan<- *chunk) {
 	reader := newChunkReader(input)
 	if err := reader.skipPrefix(start, expiring); err != nil {
 		failed := &chunk{err: err, decoded: make(chan struct{})}
@@ -142,7 +142,7 @@ type dispatcher struct {
 	// versionCounter is the highest one that this run has written.
 	versionCounter  uint64
 	openExportCount int
-	expiring        expiringKeys
+	expiring        *expiringKeys
 }
 
 // dispatchChunks ends after the first chunk with an error.

@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// importHold returns the version that the record gets. It expires after 5 ms.
+func (s *testShard) importHold(importID uint64, key string, version uint64) uint64 {
+	message := buildPut(key, fmt.Append(nil, importID, version), 0)
+	require.Nil(s.t, request.SetOnExpiry(message.Operations[0], []*onelogv1.Operation{
+		{Type: request.Increment, Key: []byte(refundKey), Delta: 1}, {Type: request.Put, Key: []byte(key), TtlMs: 5},
+	}))
+	message.Operations[0].Imported, message.Operations[0].ExpiresAtMs = &onelogv1.Imported{Version: version, ImportId: importID}, s.now+5
+	return s.executeRequest(message).Results[0].Version
+}
+
+func TestImportedPut_KeepsVersionsWhileItsOwnRecordsRunOnExpiry(t *testing.T) {
+	shard := newTestShard(t)
+	for index, version := range []uint64{100, 7, 1, 300, 8} {
+		require.Equal(t, version, shard.importHold(1, fmt.Sprint("{p}/hold/", index), version))
+		shard.now += 10
+		shard.sweepAll()
+		require.Equal(t, fmt.Sprint(index+1), string(shard.readRecord(refundKey).Value))
+	}
+}
+
+func TestImportedPut_NeverReusesAVersionThatOnExpiryHasRemoved(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shard, highestVersions, isListed := newTestShard(t), map[string]uint64{}, map[string]bool{}
+		drawKey := func(t *rapid.T) string { return rapid.SampledFrom([]string{"{p}/a", "{p}/b"}).Draw(t, "key") }
+		requireHigher := func(t *rapid.T, key string, version uint64) {
+			require.Greater(t, version, highestVersions[key], "key %s", key)
+			highestVersions[key] = version
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"import": func(t *rapid.T) {
+				key, importID, version := drawKey(t), rapid.Uint64Range(1, 4).Draw(t, "importID"), rapid.Uint64Range(1, 12).Draw(t, "version")
+				line := fmt.Sprint(importID, key)
+				switch {
+				case isListed[line]:
+				case rapid.Bool().Draw(t, "hasOnExpiry"):
+					requireHigher(t, key, shard.importHold(importID, key, version))
+				default:
+					requireHigher(t, key, shard.importRecord(importID, key, version, 0))
+				}
+				isListed[line] = true
+			},
+			"put": func(t *rapid.T) {
+				key := drawKey(t)
+				message := buildPut(key, nil, 5)
+				require.Nil(t, request.SetOnExpiry(message.Operations[0], []*onelogv1.Operation{
+					{Type: rapid.SampledFrom([]onelogv1.OperationType{request.Delete, request.Put}).Draw(t, "type"), Key: []byte(drawKey(t))},
+				}))
+				requireHigher(t, key, shard.executeRequest(message).Results[0].Version)
+			},
+			"expire": func(*rapid.T) { shard.now += 10; shard.sweepAll() },
+		})
+	})
+}
+
+func TestImportedPut_ReusesNoVersionOfAnExpiredPutWithOnExpiry(t *testing.T) {
+	shard := newTestShard(t)
+	shard.importRecord(1, "{p}/other", 100, 0)
+	version := shard.executeRequest(buildHold(t, "{p}/hold", 5, 1)).Results[0].Version
+	shard.now += 10
+	shard.sweepAll()
+	require.Greater(t, shard.importRecord(1, "{p}/hold", version, 0), version)
+}
+
+func TestImportedPut_ReusesNoVersionThatAnEarlierRecordDeletesAtItsExpiry(t *testing.T) {
+	shard, message := newTestShard(t), buildPut("{p}/hold", nil, 5)
+	require.Nil(t, request.SetOnExpiry(message.Operations[0], []*onelogv1.Operation{{Type: request.Delete, Key: []byte("{p}/other")}}))
+	shard.executeRequest(message)
+	require.EqualValues(t, 100, shard.importRecord(1, "{p}/other", 100, 0))
+	shard.now += 10
+	shard.sweepAll()
+	require.Greater(t, shard.importRecord(2, "{p}/other", 100, 0), uint64(100))
+}
