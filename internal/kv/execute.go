@@ -126,7 +126,7 @@ func executeOperation(
 	}
 	switch operation.Type {
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
-		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), getVisibleExpiry(current)
+		result.Version, result.Value, result.ExpiresAtMs = current.Version, bytes.Clone(current.Value), GetVisibleExpiry(current)
 	case request.Check:
 		result.Version = current.Version
 	case request.Put, request.PutWithOnExpiry, request.Append:

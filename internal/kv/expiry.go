@@ -60,8 +60,8 @@ func decodeExtension(record keyspace.Record) *nodev1.RecordExtension {
 	return extension
 }
 
-// getVisibleExpiry returns the expiry that a read shows.
-func getVisibleExpiry(record keyspace.Record) uint64 {
+// GetVisibleExpiry returns the expiry that a read shows.
+func GetVisibleExpiry(record keyspace.Record) uint64 {
 	if len(record.Extension) == 0 {
 		return record.ExpiresAt
 	}

@@ -161,7 +161,7 @@ func (s *resultSlab) addResult(response *onelogv1.Response, key []byte, record k
 	}
 	result := &s.results[0]
 	result.Key, result.Value = s.copyBytes(key), s.copyBytes(record.Value)
-	result.Version, result.ExpiresAtMs = record.Version, getVisibleExpiry(record)
+	result.Version, result.ExpiresAtMs = record.Version, GetVisibleExpiry(record)
 	s.results, response.Results = s.results[1:], append(response.Results, result)
 }
 

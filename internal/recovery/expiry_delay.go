@@ -9,6 +9,7 @@ import (
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -52,9 +53,10 @@ func readSourceExpiries(ctx context.Context, source backup.Directory, shardID ui
 				return nil
 			}
 			record, err := keyspace.DecodeRecord(encoded)
-			expiries.lastMs = max(expiries.lastMs, record.ExpiresAt)
-			if record.ExpiresAt <= latestClockMs+clock.MaxDeviationMs {
-				expiries.lastDueMs = max(expiries.lastDueMs, record.ExpiresAt)
+			expiresAtMs := kv.GetVisibleExpiry(record)
+			expiries.lastMs = max(expiries.lastMs, expiresAtMs)
+			if expiresAtMs <= latestClockMs+clock.MaxDeviationMs {
+				expiries.lastDueMs = max(expiries.lastDueMs, expiresAtMs)
 			}
 			return err
 		})

@@ -51,3 +51,19 @@ func TestGetClockRange_CoversTheSteadyClockOfANodeWithoutClusterTime(t *testing.
 	earliestMs, latestMs = getClockRange(map[uint32]*nodev1.NodeStatus{1: {WallClockMs: 100_000}, 2: nil})
 	require.Equal(t, []uint64{90_000, 100_000}, []uint64{earliestMs, latestMs})
 }
+
+func TestReadSourceExpiries_IncludesRecordsWithOnExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, node, directory := t.Context(), clustertest.StartSimulatedNode(t, 1), backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}
+		records, err := node.Client.Transact(ctx, []client.Operation{
+			client.Put("{a}/hold", nil, client.WithTTL(5*time.Second), client.OnExpiry(client.Increment("{a}/balance", 25))), client.Get("{a}/hold"),
+		})
+		require.NoError(t, err)
+		_, err = directory.CopyReplica(ctx, node.Admin, node.Admin.GetTopology().Nodes[0].ClientAddress, &nodev1.ShardRequest{ShardId: 1})
+		require.NoError(t, err)
+		actual, err := readSourceExpiries(ctx, directory, 1, uint64(time.Now().UnixMilli()))
+		require.NoError(t, err)
+		expiresAtMs := uint64(records[1].ExpiresAt.UnixMilli())
+		require.Equal(t, sourceExpiries{lastMs: expiresAtMs, lastDueMs: expiresAtMs}, actual)
+	})
+}

@@ -50,6 +50,11 @@ var onExpiryMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline"}},
 	},
 	{
+		name:         "on_expiry_is_not_delayed_by_recovery",
+		replacements: []replacement{{"internal/recovery/expiry_delay.go", "kv.GetVisibleExpiry(record)", "min(record.ExpiresAt, kv.GetVisibleExpiry(record))"}},
+		tests:        []testName{nameSimulationTest("TestOnExpiry_DoesNotRunEarlyAfterARecoveryAmongLaterClocks")},
+	},
+	{
 		name:         "on_expiry_needs_no_permission",
 		replacements: []replacement{{"internal/server/security/principal.go", "len(operation.OnExpiry) > 0", "false"}},
 		tests:        []testName{{"test/api", "TestSecurity"}},
