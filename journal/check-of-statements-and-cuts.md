@@ -44,6 +44,7 @@ No test was deleted, and no assertion was weakened. Two edits changed a timing:
 - `TestFirstWrite_AfterShardTimeWasSetBackSurvivesAStall` starts its calls about 90 ms later, so it no longer covers [the first 0.2 s after a rewind](first-write-after-rewind.md).
 - `TestStoredTime_LimitsTheWallClocksOfAStartOfAllNodes` waits 3 s instead of 1 s for corrected clocks, because a majority of them now decides.
 
+`TestFullDisks_KeepTheReserveFromNewReplicas` writes more, and requires more free space.
 The mutation `export_counts_unlogged_time` covers only the export of a cluster before format version 5.
 
 ## Not tried

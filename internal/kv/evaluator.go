@@ -164,7 +164,8 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 		e.lastVersion = max(e.lastVersion, change.record.Version)
 		e.lastExpiry = max(e.lastExpiry, change.record.ExpiresAt)
 		mayBecomeAbsent := change.record.Version == 0 || change.record.ExpiresAt != 0
-		if mayBecomeAbsent && !(task.isExpiry && e.isImportedUnderFence(scratch.records[0])) || len(change.record.Extension) > 0 {
+		keepsFence := task.isExpiry && e.isImportedUnderFence(scratch.records[0])
+		if mayBecomeAbsent && !keepsFence || len(change.record.Extension) > 0 {
 			e.removeFence()
 		}
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], change.record)
