@@ -15,8 +15,6 @@ const (
 	// flagLag puts a new retention lag after the deadline time, which may then be
 	// lower than the previous one. It needs format version 2.
 	flagLag byte = 2
-	// flagCut puts the cut number of this and all later entries at the end of the header. It needs format version 5.
-	flagCut byte = 4
 
 	tagRecord byte = 1
 	tagResult byte = 2

@@ -16,8 +16,6 @@ type entryReader struct {
 	shardTime uint64
 	// retentionLag is valid with flagLag.
 	retentionLag int64
-	// cutNumber is valid with flagCut.
-	cutNumber uint64
 }
 
 func newEntryReader(entry []byte) entryReader {
@@ -27,10 +25,7 @@ func newEntryReader(entry []byte) entryReader {
 	if reader.flags&flagLag != 0 {
 		reader.retentionLag = int64(reader.decoder.ReadUint64())
 	}
-	if reader.flags&flagCut != 0 {
-		reader.cutNumber = reader.decoder.ReadUvarint()
-	}
-	if reader.flags&^(flagChecksum|flagLag|flagCut) != 0 {
+	if reader.flags&^(flagChecksum|flagLag) != 0 {
 		reader.decoder.Fail()
 	}
 	return reader

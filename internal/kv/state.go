@@ -37,11 +37,9 @@ type State struct {
 	// lastVersion is the highest version of any record, deleted ones included.
 	lastVersion uint64
 	// importFence is immutable, or nil.
-	importFence *nodev1.ImportFence
-	sessions    sessionTable
-	graceBounds graceBounds
-	// cutNumber never decreases.
-	cutNumber    uint64
+	importFence  *nodev1.ImportFence
+	sessions     sessionTable
+	graceBounds  graceBounds
 	transactions transactionTable
 	// timerPrefix is immutable, and nil before the first timer.
 	timerPrefix []byte
@@ -66,7 +64,6 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		sessions:    sessions,
 		graceBounds: applied.GraceBounds,
 
-		cutNumber:    applied.CutNumber,
 		timerPrefix:  applied.TimerPrefix,
 		transactions: newTransactionTable(applied),
 
@@ -77,12 +74,6 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 // ApplyEntry applies a committed entry, and reports whether it asks for a checksum.
 func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 	reader := newEntryReader(entry)
-	if reader.flags&flagCut != 0 {
-		if reader.cutNumber < s.cutNumber {
-			return false, fmt.Errorf("entry has cut number %d, expected at least %d: %w", reader.cutNumber, s.cutNumber, wire.ErrMalformed)
-		}
-		s.cutNumber = reader.cutNumber
-	}
 	s.applyTime(&reader)
 	var next effect
 	s.expiries.dropExpired(s.time.Deadline)
@@ -155,7 +146,6 @@ func (s *State) Export() *nodev1.AppliedState {
 		ImportFence:    s.importFence,
 		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
-		CutNumber:      s.cutNumber,
 		TimerPrefix:    s.timerPrefix,
 		Intents:        listByID(s.transactions.intents),
 		Decisions:      listByID(s.transactions.decisions),

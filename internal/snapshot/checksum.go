@@ -92,6 +92,6 @@ func selectReplicatedState(state *nodev1.AppliedState) *nodev1.AppliedState {
 		Index: state.Index, Term: state.Term, Membership: state.Membership, Erased: state.Erased,
 		ShardTimeMs: state.ShardTimeMs, RetentionLagMs: state.RetentionLagMs, Rewinds: state.Rewinds,
 		LastVersion: state.LastVersion, Sessions: state.Sessions, ImportFence: state.ImportFence, GraceBounds: state.GraceBounds,
-		CutNumber: state.CutNumber, Intents: state.Intents, Decisions: state.Decisions, TimerPrefix: state.TimerPrefix,
+		Intents: state.Intents, Decisions: state.Decisions, TimerPrefix: state.TimerPrefix,
 	}
 }

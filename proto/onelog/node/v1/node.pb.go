@@ -1409,9 +1409,7 @@ type AppliedState struct {
 	// The deadline time by which the TTLs that last_expiry_ms omits have ended, or 0 if that is unknown.
 	// Releases that lack the field drop it, so no checksum of replicas covers it.
 	LastInheritedExpiryMs uint64 `protobuf:"varint,70,opt,name=last_inherited_expiry_ms,json=lastInheritedExpiryMs,proto3" json:"last_inherited_expiry_ms,omitempty"`
-	// The cut number of the last applied entry. This and the next two need format version 5.
-	CutNumber uint64 `protobuf:"varint,80,opt,name=cut_number,json=cutNumber,proto3" json:"cut_number,omitempty"`
-	// Ordered by id, and by attempt_id.
+	// Ordered by id, and by attempt_id. Format version 5.
 	Intents   []*Intent   `protobuf:"bytes,81,rep,name=intents,proto3" json:"intents,omitempty"`
 	Decisions []*Decision `protobuf:"bytes,82,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// The start of the engine keys of the shard's timers, or empty if it has never had one. Format version 5.
@@ -1565,13 +1563,6 @@ func (x *AppliedState) GetLastExpiryMs() uint64 {
 func (x *AppliedState) GetLastInheritedExpiryMs() uint64 {
 	if x != nil {
 		return x.LastInheritedExpiryMs
-	}
-	return 0
-}
-
-func (x *AppliedState) GetCutNumber() uint64 {
-	if x != nil {
-		return x.CutNumber
 	}
 	return 0
 }
@@ -4413,7 +4404,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa5\a\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x86\a\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4436,9 +4427,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"termStarts\x12&\n" +
 	"\x0ffirst_expiry_ms\x18\x1e \x01(\x04R\rfirstExpiryMs\x12$\n" +
 	"\x0elast_expiry_ms\x18\x1f \x01(\x04R\flastExpiryMs\x127\n" +
-	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\x12\x1d\n" +
-	"\n" +
-	"cut_number\x18P \x01(\x04R\tcutNumber\x120\n" +
+	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\x120\n" +
 	"\aintents\x18Q \x03(\v2\x16.onelog.node.v1.IntentR\aintents\x126\n" +
 	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisions\x12!\n" +
 	"\ftimer_prefix\x18Z \x01(\fR\vtimerPrefixJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +

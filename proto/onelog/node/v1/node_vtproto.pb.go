@@ -452,7 +452,6 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.FirstExpiryMs = m.FirstExpiryMs
 	r.LastExpiryMs = m.LastExpiryMs
 	r.LastInheritedExpiryMs = m.LastInheritedExpiryMs
-	r.CutNumber = m.CutNumber
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2081,9 +2080,6 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if this.LastInheritedExpiryMs != that.LastInheritedExpiryMs {
-		return false
-	}
-	if this.CutNumber != that.CutNumber {
 		return false
 	}
 	if len(this.Intents) != len(that.Intents) {
@@ -4482,13 +4478,6 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x8a
 		}
-	}
-	if m.CutNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutNumber))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.LastInheritedExpiryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastInheritedExpiryMs))
@@ -7567,9 +7556,6 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.LastInheritedExpiryMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastInheritedExpiryMs))
-	}
-	if m.CutNumber != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutNumber))
 	}
 	if len(m.Intents) > 0 {
 		for _, e := range m.Intents {
@@ -11640,25 +11626,6 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastInheritedExpiryMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CutNumber", wireType)
-			}
-			m.CutNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CutNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20885,25 +20852,6 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastInheritedExpiryMs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CutNumber", wireType)
-			}
-			m.CutNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CutNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
