@@ -73,7 +73,7 @@ func (s *Server) encodeDiscoveryFrame(preamble rpc.Preamble) []byte {
 		return nil
 	}
 	// Marshaling of this message cannot fail.
-	body, _ := (&onelogv1.ResponseBatch{NodeId: s.config.GetNodeID(), Routing: s.describeRouting(topology, 0)}).MarshalVT()
+	body, _ := (&onelogv1.ResponseBatch{NodeId: s.config.GetNodeID(), Routing: s.describeStreamRouting(topology, 0)}).MarshalVT()
 	return rpc.SealFrame(append(make([]byte, rpc.FrameHeaderSize), body...), 0)
 }
 

@@ -136,7 +136,7 @@ func (s *Server) addRouting(batch *onelogv1.ResponseBatch, queue *responseQueue)
 	if state.routingRequest.Load() != nil {
 		knownVersion := state.routingRequest.Swap(nil).KnownVersion
 		if topology := s.config.Node.LoadTopology(); topology != nil {
-			batch.Routing = s.describeRouting(topology, knownVersion)
+			batch.Routing = s.describeStreamRouting(topology, knownVersion)
 		}
 	}
 	if snapshot := s.publisher.snapshot.Load(); snapshot != nil && snapshot.sequence != state.sentSequence && state.isSubscribed.Load() {

@@ -119,6 +119,13 @@ func (s *Server) describeRouting(topology *nodev1.Topology, knownVersion uint64)
 	return routing
 }
 
+// describeStreamRouting adds what bindRouting puts into the header of a unary call, so that a client can detect a copy.
+func (s *Server) describeStreamRouting(topology *nodev1.Topology, knownVersion uint64) *onelogv1.Routing {
+	routing := s.describeRouting(topology, knownVersion)
+	routing.ProcessId, routing.RegisteredAddress = s.config.Dialer.Caller.ID, topology.FindNode(s.config.GetNodeID()).GetClientAddress()
+	return routing
+}
+
 // bindRouting keeps a client of a copy away from the original. A cluster's only node
 // names the address that the client has dialed, and others let the client check theirs.
 func (s *Server) bindRouting(ctx context.Context, topology *nodev1.Topology, routing *onelogv1.Routing) {

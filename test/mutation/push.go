@@ -17,6 +17,11 @@ var pushMutations = []mutation{
 		tests:        pushSimulations,
 	},
 	{
+		name:         "stream_routing_hides_a_copy",
+		replacements: []replacement{{"internal/server/view.go", "= s.config.Dialer.Caller.ID, topology", `= "", topology`}},
+		tests:        []testName{{"internal/testkit/sim", "TestClone_OfTwoMachinesHasNoEffectOnTheOriginalCluster"}},
+	},
+	{
 		name:         "stale_push_adopted",
 		replacements: []replacement{{"internal/router/push.go", "term <= s.pushedTerm ||", ""}},
 		tests:        []testName{{"internal/router", "TestPush_OfALowerTermIsIgnored"}},

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"encoding/binary"
+	"io"
 	"net"
 	"slices"
 	"strings"
@@ -79,6 +81,39 @@ func TestClone_OfTheOnlyNodeLeadsNoRequestToTheOriginal(t *testing.T) {
 	}
 }
 
+// fetchFramedRouting asks for the routing as docs/reference/framed-protocol.md specifies. A clusterID of 0 selects discovery.
+func (s *simulation) fetchFramedRouting(address string, clusterID uint64) *onelogv1.Routing {
+	connection, err := s.adminDialer.Network.Dial(s.ctx, address)
+	require.NoError(s.t, err)
+	defer connection.Close()
+	const emptyCaller, routingPing = "\x00\x00", "\x02\x00\x00\x00\x2a\x00"
+	preamble := binary.LittleEndian.AppendUint64([]byte("\x89ONELOG\x01"), clusterID)
+	_, err = connection.Write(append(preamble, emptyCaller+routingPing...))
+	require.NoError(s.t, err)
+	header := make([]byte, rpc.FrameHeaderSize)
+	_, err = io.ReadFull(connection, header)
+	require.NoError(s.t, err)
+	size, _ := rpc.DecodeFrameHeader(header)
+	body := make([]byte, size)
+	_, err = io.ReadFull(connection, body)
+	require.NoError(s.t, err)
+	var batch onelogv1.ResponseBatch
+	require.NoError(s.t, batch.UnmarshalVT(body))
+	require.NotNil(s.t, batch.Routing)
+	return batch.Routing
+}
+
+func (s *simulation) requireFramedRoutingRevealsCopy(clone, original *simNode) {
+	expected := s.fetchFramedRouting(original.getClientAddress(), 0)
+	for _, clusterID := range []uint64{0, expected.ClusterId} {
+		copied := s.fetchFramedRouting(clone.getClientAddress(), clusterID)
+		require.Equal(s.t, original.getClientAddress(), copied.RegisteredAddress)
+		registered := s.fetchFramedRouting(copied.RegisteredAddress, clusterID)
+		require.NotEqual(s.t, registered.ProcessId, copied.ProcessId)
+		require.Equal(s.t, expected.ProcessId, registered.ProcessId)
+	}
+}
+
 // The clones confirm each other under the originals' names, and the other three names lead to originals.
 // One node leads every shard. Clones of followers forward to it, and its own clone campaigns with the best priority.
 func TestClone_OfTwoMachinesHasNoEffectOnTheOriginalCluster(t *testing.T) {
@@ -103,6 +138,7 @@ func TestClone_OfTwoMachinesHasNoEffectOnTheOriginalCluster(t *testing.T) {
 				require.ErrorContains(s.t, err, "another process answers")
 				_, err = cluster.Connect(cluster.WithRetryPolicy(s.ctx, clonePolicy), s.adminDialer.Dial, endpoints)
 				require.ErrorContains(s.t, err, "another process answers")
+				s.requireFramedRoutingRevealsCopy(clones[0], originals[0])
 
 				// Each shard that an original leads would accept a forwarded write.
 				for _, shard := range s.listDataShards() {

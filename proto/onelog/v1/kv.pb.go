@@ -2689,6 +2689,10 @@ type Routing struct {
 	TracksImports bool `protobuf:"varint,9,opt,name=tracks_imports,json=tracksImports,proto3" json:"tracks_imports,omitempty"`
 	// Every node evaluates Request.retry_deadline_ms.
 	ChecksRetryDeadlines bool `protobuf:"varint,10,opt,name=checks_retry_deadlines,json=checksRetryDeadlines,proto3" json:"checks_retry_deadlines,omitempty"`
+	// In ResponseBatch.routing: the sender's process, and the client address of its node. A copy of a node has the
+	// original's addresses, so use the routing only if that address is the dialed one, or returns the same process_id.
+	ProcessId         string `protobuf:"bytes,11,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	RegisteredAddress string `protobuf:"bytes,12,opt,name=registered_address,json=registeredAddress,proto3" json:"registered_address,omitempty"`
 	// Always empty. Earlier releases listed the nodes that a recovery had declared lost.
 	LostAddresses []string `protobuf:"bytes,20,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2793,6 +2797,20 @@ func (x *Routing) GetChecksRetryDeadlines() bool {
 		return x.ChecksRetryDeadlines
 	}
 	return false
+}
+
+func (x *Routing) GetProcessId() string {
+	if x != nil {
+		return x.ProcessId
+	}
+	return ""
+}
+
+func (x *Routing) GetRegisteredAddress() string {
+	if x != nil {
+		return x.RegisteredAddress
+	}
+	return ""
 }
 
 func (x *Routing) GetLostAddresses() []string {
@@ -3099,7 +3117,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
 	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"8\n" +
 	"\x11GetRoutingRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xaf\x04\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xfd\x04\n" +
 	"\aRouting\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -3112,7 +3130,10 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x16serves_framed_protocol\x18\b \x01(\bR\x14servesFramedProtocol\x12%\n" +
 	"\x0etracks_imports\x18\t \x01(\bR\rtracksImports\x124\n" +
 	"\x16checks_retry_deadlines\x18\n" +
-	" \x01(\bR\x14checksRetryDeadlines\x12%\n" +
+	" \x01(\bR\x14checksRetryDeadlines\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\v \x01(\tR\tprocessId\x12-\n" +
+	"\x12registered_address\x18\f \x01(\tR\x11registeredAddress\x12%\n" +
 	"\x0elost_addresses\x18\x14 \x03(\tR\rlostAddresses\x1a=\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
