@@ -43,6 +43,30 @@ func (c *csvConverter) Read(buffer []byte) (int, error) {
 	return c.output.Read(buffer)
 }
 
+// crlfPreserver doubles the CR of each CRLF within quotes, because encoding/csv removes
+// one. In a file whose lines end in LF, as PostgreSQL writes it, that CR is part of the value.
+type crlfPreserver struct {
+	input               *bufio.Reader
+	isQuoted, isAfterCR bool
+}
+
+func (p *crlfPreserver) Read(buffer []byte) (size int, err error) {
+	// Only the first byte may wait for input.
+	for ; size < len(buffer) && (size == 0 || p.input.Buffered() > 0); size++ {
+		character, err := p.input.ReadByte()
+		if err != nil {
+			return size, err
+		}
+		if character == '\n' && p.isAfterCR && p.isQuoted {
+			_ = p.input.UnreadByte() // It cannot fail after ReadByte.
+			buffer[size], p.isAfterCR = '\r', false
+			continue
+		}
+		buffer[size], p.isAfterCR, p.isQuoted = character, character == '\r', p.isQuoted != (character == '"')
+	}
+	return size, nil
+}
+
 // createReader takes the delimiter from the header, whose names contain none.
 func (c *csvConverter) createReader() error {
 	buffered := bufio.NewReader(c.input)
@@ -51,6 +75,10 @@ func (c *csvConverter) createReader() error {
 		return err
 	}
 	c.quota.R = buffered
+	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
+	if !bytes.HasSuffix(firstLine, []byte("\r")) {
+		c.quota.R = &crlfPreserver{input: buffered}
+	}
 	c.reader = csv.NewReader(&c.quota)
 	c.reader.FieldsPerRecord, c.reader.ReuseRecord = -1, true
 	index := bytes.IndexAny(start, ",;\t|")

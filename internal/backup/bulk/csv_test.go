@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,16 @@ func TestImport_ReadsCSVAsPeopleSaveIt(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, ImportSummary{RecordCount: 2}, summary, name)
 		require.Equal(t, map[string]string{"a": "é,\"\n;", "b": ""}, store.values, name)
+	}
+}
+
+func TestImport_KeepsQuotedCRLFInCSVWhoseLinesEndInLF(t *testing.T) {
+	const text = "key,value\na,\"1\r\n\"\"\r\r\n2\r\"\nb,3\r\nc,\"\r\n\"\n"
+	for _, input := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
+		store := newMapStore(0)
+		_, err := Import(t.Context(), input, ImportOptions{Store: store, IsCSV: true})
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"a": "1\r\n\"\r\r\n2\r", "b": "3", "c": "\r\n"}, store.values)
 	}
 }
 
