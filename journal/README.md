@@ -147,7 +147,6 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
 | client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
 | client | [The transfer example created and stranded money](transfer-example.md) | current |
-| clocks | [A test of the first write after a rewind depended on its schedule](first-write-after-rewind.md) | current |
 | commands | [The server did not start in common environments](common-environments.md) | current |
 | commands | [Input that was silently misread](misread-input.md) | current |
 | commands | [A URL was taken for a local path](paths-are-local.md) | current |
@@ -315,6 +314,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [The expiry delay grew with each removed voter](expiry-delay-accumulates.md) | current |
 | time | [The expiry delay of a recovery applied in undocumented cases](expiry-delay-exceeds-documentation.md) | current |
 | time | [A change of voters still shortened the TTLs of format versions 1 to 3](expiry-delay-omits-old-ttls.md) | current |
+| time | [A test of the first write after a rewind depended on its schedule](first-write-after-rewind.md) | current |
 | time | [Wrong clocks caused outages after they were corrected](first-write-after-step-back.md) | current |
 | time | [A late clock sample lengthened all TTLs of a shard](late-sample-delays-expiry.md) | current |
 | time | [A recovery from an earlier release's backup ended a TTL early](old-backup-has-no-expiry-delay.md) | current |

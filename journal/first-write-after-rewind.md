@@ -1,6 +1,6 @@
 ---
 kind: bug
-area: clocks
+area: time
 status: current
 ---
 # A test of the first write after a rewind depended on its schedule

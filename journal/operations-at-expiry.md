@@ -21,6 +21,10 @@ status: current
 An import would have lost money. A due hold runs at once, and the line of its balance could overwrite the refund. So an export puts such a record
 after the keys that it changes, and a batch of an import writes it last. The export holds those lines in memory until the end of their slot.
 
+An independent check by a model found that this order is not enough when one `on_expiry` deletes another record with `on_expiry`: an import of 20,000 overdue
+pairs made 4,975 refunds that the source had cancelled. No order of the lines is right, because a record runs before the next arrives. The full fix is that imported
+records wait for the end of their import, which needs a rule for an abandoned one. Until that exists, `export` refuses such a pair.
+
 ## Measurement
 
 Three nodes and 16 shards on one shared host. 100,000 holds expire within one second, and the client then polls only the balances. Three runs each:

@@ -20,6 +20,11 @@ var onExpiryImportMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestImportedPut_ReusesNoVersionThatAnEarlierRecordDeletesAtItsExpiry"}},
 	},
 	{
+		name:         "dependent_on_expiry_is_exported",
+		replacements: []replacement{{"internal/backup/bulk/expiry_dependency.go", "if len(r.onExpiry) == 0 {", "if len(r.key) > 0 {"}},
+		tests:        []testName{{"internal/backup/bulk", "TestExport_RefusesOnExpiryThatChangesAnotherRecordWithOnExpiry"}},
+	},
+	{
 		name:         "on_expiry_line_counts_as_repeated",
 		replacements: []replacement{{"internal/backup/bulk/expiring.go", "r.lineNumber >= e.exportEndLineNumber", "true"}},
 		tests:        []testName{{"internal/backup/bulk", "TestImport_KeepsTheVersionOfARecordWithOnExpiry"}},

@@ -118,6 +118,7 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 	var block []byte
 	var counts ExportSummary
 	var order lineOrder
+	var dependencies dependencyCheck
 	err := readRecords(ctx, shardID, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
 		if kind.IsKnown() && !kind.IsExported() || !options.selectsRecord(kind, key) {
 			return nil
@@ -133,6 +134,9 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 				return fmt.Errorf("shard %d has key %q of kind %d, which this version cannot export", shardID, key, kind)
 			}
 			counts.IdempotencyCount++
+		}
+		if err := dependencies.checkRecord(&exported); err != nil {
+			return err
 		}
 		counts.RecordCount++
 		if block = order.appendRecord(block, &exported); len(block) < blockSize {

@@ -1,6 +1,7 @@
 package bulk_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -52,6 +53,25 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 		again := target.RequireSuccess("export", "-")
 		require.Contains(t, again, longLine)
 		require.NotContains(t, again, "hold/short")
+	}
+}
+
+func TestExport_RefusesOnExpiryThatChangesAnotherRecordWithOnExpiry(t *testing.T) {
+	source, ctx := startSingleNode(t, 2), devtest.NewContext(t)
+	store := source.NewClient()
+	for owner, changedKey := range map[string]string{"{a}/1": "{a}/2", "{a}/2": "{a}/1"} {
+		_, err := store.Transact(ctx, []client.Operation{
+			client.Put(owner, nil, client.WithTTL(time.Hour), client.OnExpiry(client.Delete(changedKey))),
+			client.Put(changedKey, nil, client.WithTTL(time.Hour), client.OnExpiry(client.Put(changedKey, []byte("expired")))),
+		})
+		require.NoError(t, err)
+		path := filepath.Join(t.TempDir(), "export.jsonl")
+		source.RequireFailure(fmt.Sprintf("the on_expiry of key %q changes key %q", owner, changedKey), "export", path)
+		require.NoFileExists(t, path)
+
+		_, err = store.Put(ctx, owner, nil)
+		require.NoError(t, err)
+		require.Contains(t, source.RequireSuccess("export", "-"), "on_expiry")
 	}
 }
 
