@@ -170,7 +170,8 @@ func TestExternalStatusPage_TurnsRedWhenWritesFillARealFileSystem(t *testing.T) 
 			cancelBatch()
 		}
 	}()
-	tab.waitForVerdict(nodes, cluster.SeverityCritical, `^Writes are refused on all shards: nodes 1, 2 and 3 have full disks\.$`)
+	// The nodes share the free space, but each has its own reserve, and the writes end once two are below theirs.
+	tab.waitForVerdict(nodes, cluster.SeverityCritical, `^Writes are refused on all shards: nodes (1, 2 and 3|\d and \d) have full disks\.$`)
 	tab.waitForText("#node-1 .disk", `^([5-9]\d|100)%$`)
 	nodes.RequireTimeout("disk", "put", "key", "value")
 }
