@@ -228,13 +228,20 @@ func TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain(t *te
 			return nil
 		})
 		s.setReplicaCount(3)
-		time.Sleep(10 * time.Second)
-		require.NoError(s.t, s.writeToAllShards())
-		for _, id := range oldIDs {
-			if !slices.Contains(keptIDs, id) {
-				require.Error(s.t, leader.removeReplica(testedShard, s.nodes[id-1]), "removal of node %d", id)
+		requireRefusedRemovals := func() {
+			for _, id := range oldIDs {
+				if !slices.Contains(keptIDs, id) {
+					require.Error(s.t, leader.removeReplica(testedShard, s.nodes[id-1]), "removal of node %d", id)
+				}
 			}
 		}
+		// The leader can run out of space and hand over during these 10 s, so the removals start at once.
+		for range 40 {
+			requireRefusedRemovals()
+			time.Sleep(250 * time.Millisecond)
+		}
+		require.NoError(s.t, s.writeToAllShards())
+		requireRefusedRemovals()
 
 		s.mayHaveDrains.Store(true)
 		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
