@@ -13,9 +13,17 @@ import (
 // The second process stores the rebuild of a witness, so no absence names its boot. The old directory
 // then returns with an unreadable state, and its repair installs the present membership.
 func TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine(t *testing.T) {
+	// In about one schedule of seven, the shard elects no leader even with that vote.
+	for delay := time.Duration(0); delay < time.Second; delay += 270 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) { runRepairOnEarlierMachine(t, delay) })
+	}
+}
+
+func runRepairOnEarlierMachine(t *testing.T, delay time.Duration) {
 	options := newDamageOptions()
 	options.shardCount = 1
 	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
+		time.Sleep(delay)
 		s.storeRecords(testedShard)
 		s.stopWorkload()
 		candidates := s.getOtherNodes(leader, s.waitUntilBalanced().leaders[keyspace.MetadataShard])
