@@ -25,7 +25,7 @@ type shedder struct {
 }
 
 func newShedError() *onelogv1.Error {
-	return request.NewRefusalError(request.ReasonClientBacklog, "the node is overloaded, and has asked this client to send fewer requests")
+	return request.NewRefusalError(request.ReasonClientBacklog, "requests arrive faster than the node finishes them, so it has asked this client to send fewer")
 }
 
 func (l *link) getShedder(isRead bool) *shedder {

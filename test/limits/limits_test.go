@@ -65,7 +65,8 @@ func isBacklogRefusal(err error) bool {
 	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
 		return !slices.ContainsFunc(joined.Unwrap(), func(part error) bool { return !isBacklogRefusal(part) })
 	}
-	return strings.Contains(err.Error(), "arrive faster than the shard") && !strings.Contains(err.Error(), "last error")
+	isBacklog := strings.Contains(err.Error(), "arrive faster than the shard") || strings.Contains(err.Error(), "arrive faster than the node")
+	return isBacklog && !strings.Contains(err.Error(), "last error")
 }
 
 // runConcurrently requires that each call of run succeeds by the test's deadline. It repeats one only after a backlog refusal.

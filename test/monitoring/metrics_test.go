@@ -90,6 +90,9 @@ func TestAlertRulesAndManual_NameOnlyExistingSeries(t *testing.T) {
 			require.NotEmpty(t, selectors, path)
 		}
 		for _, selector := range selectors {
+			if selector[0] == "process_id" {
+				continue // It is a field of the framed protocol.
+			}
 			matching := slices.DeleteFunc(slices.Clone(series), func(candidate string) bool {
 				name, _, _ := strings.Cut(candidate, "{")
 				// The manual names a histogram without a suffix.
