@@ -104,6 +104,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [Reproducing the failures under overload](overload-reproduction.md) | current |
 | performance | [The baseline](baseline.md) | current |
 | performance | [What the fixes of format version 4 cost](cost-of-format-4.md) | current |
+| performance | [What the seams, the fixes and the admission controller cost](cost-of-the-seams.md) | current |
 | performance | [Data beyond memory](data-size.md) | current |
 | performance | [Double logging on real clusters](double-logging.md) | current |
 | performance | [The cost of unary gRPC and HTTP](interfaces.md) | current |

@@ -14,14 +14,14 @@ processes of one host, with kills and pauses of one or two nodes.
 |---|---|---|
 | An import into a new cluster lost versions. An overdue `on_expiry` removed the import fence, and so did a line that the export had deferred. A capture with `if_version` then failed as if its refund had run | 72,423 of 126,497 records got a new version | Fixed: 0 of 159,818 |
 | `recover` read only the engine expiry, so a shard with only holds got no expiry delay | A hold of 40 s ran after 32 s, among survivors whose clocks were 8 s ahead | Fixed |
-| An import runs overdue `on_expiry` in the order of its lines. If one deletes another such record, that record can still run its operations | 20,000 pairs, of which the first deletes the second 4 s before its refund: no refund in the source, 4,975 after an import | **Open.** The manual forbids such pairs, and nothing refuses them |
+| An import runs overdue `on_expiry` in the order of its lines. If one deletes another such record, that record can still run its operations | 20,000 pairs, of which the first deletes the second 4 s before its refund: no refund in the source, 4,975 after an import | `export` refuses such a pair, which this check then confirmed in both key orders. A hand-written file can still have one |
 | A write prefix without `{` can resolve the idempotency keys of every partition key, because `shop/{acct:7}` belongs to `acct:7`. It learns their outcomes and no value, and can cancel unused ones, which a write could already occupy | Tried with TLS | The table of roles now says so |
 
 **Versions.** A record with `on_expiry` now counts as expiring when it is written, as one with a TTL does. Its expiry keeps the fence if the fence's import has stored
 it, and the command marks the later lines of its slot as possible repeats, unless they are in the same export. The first attempt exempted only the record's
 own removal. It still lost 89,586 of 159,818 versions, because the operations had a put with a TTL.
 
-**Order.** No order of lines repairs the open finding, because either record can run before the other is written. The operations have to wait for the end of their import.
+**Order.** No order of lines repairs that finding, because either record can run before the other is written. The operations have to wait for the end of their import.
 
 ## What held
 

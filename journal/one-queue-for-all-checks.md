@@ -26,7 +26,10 @@ Each step was measured by itself, on 5 to 12 cores of a 32-core machine with a l
 | Sum | 9,761 | 13,665 | 121 |
 
 13,665 reserved core-seconds are 7.1 minutes of 32 cores. With an estimated 2,000 more for a cold build cache, the short tests and the
-upgrade tests, and a minute for the installation, the expected duration is about 9 minutes. That is a calculation, not a measurement of a whole run.
+upgrade tests, and a minute for the installation, the expected duration is about 9 minutes. That was a calculation. The first whole run, with 3,671 jobs, a partly warm build cache and eight processes of fault seeds beside it, took 555 s and 11,615 core-seconds.
+
+Six mutations turned out to depend on the schedule, and each change of the code draws new schedules. `go run ./test/mutation -seeds 5` finds such ones. In the four that were examined, the
+test's scenario missed its own precondition: a node that did not answer counted as empty, the disks were not full, the leader had left, or no election followed.
 
 ## Mutations
 
