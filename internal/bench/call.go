@@ -59,6 +59,11 @@ func (c *call) reserveState() {
 		return
 	case createToken, readRecord, scanRecords:
 		return
+	case captureExpiring, voidExpiring:
+		c.load.model.reserveCredit(c.flow.merchantRank, getAmount(c.stamp))
+		return
+	case transferMoney, authorizeExpiring:
+		c.reserveLaterCredit(isProbe)
 	}
 	s, a := c.load.model.lockAccount(c.rank)
 	defer s.Unlock()
@@ -73,6 +78,10 @@ func (c *call) reserveState() {
 	case placeHold:
 		// The other half of the probes is left to captureHold.
 		if c.isProbe = isProbe && c.stamp>>63 == 0; !c.isProbe {
+			c.delta = -getAmount(c.stamp)
+		}
+	case transferMoney, authorizeExpiring:
+		if c.isProbe = isProbe; !isProbe {
 			c.delta = -getAmount(c.stamp)
 		}
 	case voidHold, creditMerchant:
@@ -90,7 +99,7 @@ func (c *call) reserveState() {
 }
 
 func (p *plan) getTokenSize(stamp uint64) int {
-	if p.hasFlows && p.ValueSize == 0 {
+	if p.weights[placeHold] > 0 && p.ValueSize == 0 {
 		return getMixedSize(stamp)
 	}
 	if p.weights[authorizePayment] > 0 && p.ValueSize == 0 {

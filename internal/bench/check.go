@@ -32,6 +32,14 @@ func (c *call) settleAnswer(response *onelogv1.Response, now time.Duration) erro
 		err = errors.Join(c.settleBalance(outcome, response.Results), c.settleFlowHold(outcome, response.Results, now))
 	case captureHold:
 		err = c.settleFlowHold(outcome, response.Results, now)
+	case transferMoney:
+		err = c.settleBalance(outcome, response.Results)
+		c.settleTransfer(outcome, response.Results)
+	case authorizeExpiring:
+		err = c.settleBalance(outcome, response.Results)
+		c.settleExpiringAuthorization(outcome, response.Results)
+	case captureExpiring, voidExpiring:
+		err = c.settleExpiringRelease(outcome, response.Results, now)
 	case readRecord, scanRecords:
 		if outcome == request.Applied {
 			err = c.checkRecords(response.Results)
@@ -50,9 +58,11 @@ func (c *call) checkOutcome(response *onelogv1.Response) error {
 	}
 	expected, resultCount := request.Applied, 1
 	switch {
-	case c.isProbe:
+	case c.isProbe, response.Outcome == request.ConditionFailed && (c.kind == captureExpiring || c.kind == voidExpiring):
 		expected = request.ConditionFailed
-	case c.kind == authorizePayment, c.kind == placeHold, c.kind == voidHold:
+	case c.kind == authorizeExpiring && c.hasReceipt():
+		resultCount = 3
+	case c.kind == authorizePayment, c.kind == placeHold, c.kind == voidHold, c.kind.isWrite() && c.load.conservesMoney:
 		resultCount = 2
 	case c.kind == scanRecords:
 		resultCount = c.load.RecordCount

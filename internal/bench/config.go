@@ -61,6 +61,8 @@ type Config struct {
 	// Each account is preloaded with RecordCount records of RecordSize bytes.
 	RecordCount, RecordSize int
 	TokenTTL                time.Duration
+	// HoldTTL is that of the hold workload. ExpiryInterval, unless 0, extends it to the next multiple, so that many holds expire at once.
+	HoldTTL, ExpiryInterval time.Duration
 	// Timeout bounds each request or flow with its retries.
 	Timeout time.Duration
 	// MaxInFlight is the concurrency at saturation. At a fixed rate, arrivals
@@ -83,6 +85,7 @@ type Config struct {
 const (
 	DefaultWorkload = "payments"
 	DefaultTokenTTL = 2 * time.Minute
+	DefaultHoldTTL  = 5 * time.Second
 	DefaultTimeout  = 30 * time.Second
 )
 
@@ -119,6 +122,8 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.RecordCount, "records", 0, "further records to preload per account; 0 means none, but 20 for scan")
 	flags.IntVar(&c.RecordSize, "record-size", defaultTokenSize, "bytes per preloaded record")
 	flags.DurationVar(&c.TokenTTL, "token-ttl", DefaultTokenTTL, "lifetime of tokens and stored responses")
+	flags.DurationVar(&c.HoldTTL, "hold-ttl", DefaultHoldTTL, "lifetime of the holds of the hold workload")
+	flags.DurationVar(&c.ExpiryInterval, "expiry-interval", 0, "extends each --hold-ttl to the next multiple of this time, so that many holds expire at once")
 	flags.DurationVar(&c.Timeout, "timeout", DefaultTimeout, "timeout of one request or flow with its retries")
 	flags.IntVar(&c.MaxInFlight, "max-in-flight", 0, fmt.Sprintf("unanswered requests or flows; 0 means %d at saturation, else %d, and fewer for large values", saturationInFlight, openLoopInFlight))
 	flags.IntVar(&c.GeneratorCount, "generators", 0, "goroutines that send requests; 0 chooses by the rate")
@@ -150,6 +155,9 @@ func newPlan(c Config) (plan, error) {
 	if w.singleKey {
 		c.KeyCount = 1
 	}
+	if c.KeyCount < w.minKeyCount {
+		return plan{}, fmt.Errorf("key count is %d, expected at least %d for workload %s", c.KeyCount, w.minKeyCount, c.Workload)
+	}
 	if c.ValueSize != 0 {
 		w.holdSize, w.tokenSize = c.ValueSize, c.ValueSize
 		if w.isReadOnly() {
@@ -163,6 +171,7 @@ func newPlan(c Config) (plan, error) {
 		return plan{}, fmt.Errorf("%d records of %d bytes are %d bytes per account, expected at most %d", c.RecordCount, c.RecordSize, size, request.MaxRequestSize/2)
 	}
 	c.TokenTTL = cmp.Or(c.TokenTTL, DefaultTokenTTL)
+	c.HoldTTL = cmp.Or(c.HoldTTL, DefaultHoldTTL)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
 	if c.Progress == nil {
 		c.Progress = io.Discard
@@ -211,6 +220,8 @@ func (c Config) checkRanges() error {
 		{"in-flight limit", float64(c.MaxInFlight), 1, maxInFlightLimit},
 		{"generator count", float64(c.GeneratorCount), 1, maxGeneratorCount},
 		{"token TTL in seconds", c.TokenTTL.Seconds(), 0.001, 365 * 86400},
+		{"hold TTL in seconds", c.HoldTTL.Seconds(), 0.001, 3600},
+		{"expiry interval in seconds", c.ExpiryInterval.Seconds(), 0.001, 3600},
 		{"timeout in seconds", c.Timeout.Seconds(), 0.001, 1800},
 		{"send interval in seconds", c.SendInterval.Seconds(), 1e-9, 1},
 		{"warm-up in seconds", c.Warmup.Seconds(), 0, 86400},

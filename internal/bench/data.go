@@ -50,6 +50,10 @@ func (d *dataset) appendTokenKey(key []byte, rank uint32, stamp uint64) []byte {
 	return appendHex(d.appendPrefix(key, rank, "token/"), stamp, 8)
 }
 
+func (d *dataset) appendReceiptKey(key []byte, rank uint32, stamp uint64) []byte {
+	return appendHex(d.appendPrefix(key, rank, "receipt/"), stamp, 8)
+}
+
 func (d *dataset) appendRecordPrefix(key []byte, rank uint32) []byte {
 	return d.appendPrefix(key, rank, "record/")
 }

@@ -67,6 +67,10 @@ func (c *call) advanceFlow(now time.Duration) bool {
 		c.kind = captureHold
 	case c.kind == captureHold:
 		c.kind, c.rank = creditMerchant, c.flow.merchantRank
+	case c.kind == authorizeExpiring && c.isVoided():
+		c.kind, c.flow.merchantRank = voidExpiring, c.rank
+	case c.kind == authorizeExpiring && !c.isAbandoned():
+		c.kind = captureExpiring
 	default:
 		return false
 	}
@@ -109,10 +113,11 @@ func (b *requestBuffer) buildFlowWrite(c *call) {
 	case creditMerchant:
 		b.buildIncrement(c)
 	}
-	b.idempotency = onelogv1.Idempotency{
-		Key:         appendHex(appendHex(b.idempotencyKey[:0], c.stamp, 8), mixBits(c.stamp+uint64(c.kind)), 8),
-		RetentionMs: uint64(max(c.load.TokenTTL, c.load.Timeout+retentionMargin).Milliseconds()),
-	}
+	b.setIdentity(c, appendHex(appendHex(b.idempotencyKey[:0], c.stamp, 8), mixBits(c.stamp+uint64(c.kind)), 8))
+}
+
+func (b *requestBuffer) setIdentity(c *call, key []byte) {
+	b.idempotency = onelogv1.Idempotency{Key: key, RetentionMs: uint64(max(c.load.TokenTTL, c.load.Timeout+retentionMargin).Milliseconds())}
 	b.request.Idempotency = &b.idempotency
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -99,10 +100,12 @@ func encodeHTTP(message *onelogv1.Request, header http.Header) (method, path str
 	return http.MethodPut, fmt.Sprintf("/v1/kv/%s?ttl=%dms", key, first.TtlMs), first.Value
 }
 
-// encodeOperation covers an increment, a delete of a version and a put-if-absent.
+// encodeOperation covers a get, an increment, a delete of a version, and a put without a version.
 func encodeOperation(operation *onelogv1.Operation) *jsonv1.Operation {
 	parameters := &jsonv1.Parameters{KeyEncoding: &jsonv1.Parameters_Key{Key: string(operation.Key)}}
 	switch operation.Type {
+	case request.Get:
+		return &jsonv1.Operation{Type: &jsonv1.Operation_Get{Get: parameters}}
 	case request.Increment:
 		parameters.Delta, parameters.Min = &operation.Delta, operation.Min
 		return &jsonv1.Operation{Type: &jsonv1.Operation_Increment{Increment: parameters}}
@@ -110,7 +113,11 @@ func encodeOperation(operation *onelogv1.Operation) *jsonv1.Operation {
 		parameters.Expected = &jsonv1.Parameters_IfVersion{IfVersion: operation.ExpectedVersion}
 		return &jsonv1.Operation{Type: &jsonv1.Operation_Delete{Delete: parameters}}
 	}
-	parameters.ValueEncoding, parameters.IfAbsent = &jsonv1.Parameters_ValueBase64{ValueBase64: operation.Value}, true
+	parameters.ValueEncoding = &jsonv1.Parameters_ValueBase64{ValueBase64: operation.Value}
+	parameters.IfAbsent = operation.Condition == onelogv1.Condition_CONDITION_ABSENT
+	for _, nested := range request.DecodeOnExpiry(operation.OnExpiry) {
+		parameters.OnExpiry = append(parameters.OnExpiry, encodeOperation(nested))
+	}
 	if operation.TtlMs != 0 {
 		parameters.Ttl = new(fmt.Sprintf("%dms", operation.TtlMs))
 	}
@@ -159,6 +166,9 @@ func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []b
 
 func decodeRecord(record jsonapi.Record) *onelogv1.Result {
 	result := &onelogv1.Result{Version: record.Version, Key: record.KeyBase64, Value: record.ValueBase64}
+	if expiry, err := time.Parse(time.RFC3339Nano, record.ExpiresAt); err == nil {
+		result.ExpiresAtMs = uint64(expiry.UnixMilli())
+	}
 	if record.Key != nil {
 		result.Key = []byte(*record.Key)
 	}

@@ -89,6 +89,10 @@ func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
 	if err := l.preloadAccounts(ctx); err != nil {
 		return nil, err
 	}
+	l.model.initialSum = l.model.sumBalances(func(*account) bool { return true })
+	if p.weights[authorizeExpiring] > 0 {
+		l.model.dueRefunds = make([]int64, p.KeyCount)
+	}
 	if l.preloadDuration = l.getTime(); target.WaitUntilReady != nil {
 		if err := target.WaitUntilReady(ctx); err != nil {
 			return nil, err
@@ -167,6 +171,9 @@ func (l *Load) Finish(ctx context.Context) *Report {
 		ErrorExamples:  l.recorder.collectErrorExamples(),
 	}
 	report.Figures = report.Phases[len(report.Phases)-1].Figures
+	if l.conservesMoney {
+		report.AbortedShare = new(report.getAbortedShare())
+	}
 	report.Violations, report.ViolationCount = l.model.violations, l.model.violationCount
 	var answerCount uint64
 	for _, p := range l.recorder.phases {

@@ -56,7 +56,7 @@ func startRequests(t *testing.T, store *memoryStore, config Config, requestCount
 func TestLoad_VerifiesEveryWorkloadOnCorrectStore(t *testing.T) {
 	for _, name := range GetWorkloadNames() {
 		for _, valueSize := range []int{0, 37} {
-			report := runRequests(t, newMemoryStore(t), Config{Workload: name, KeyCount: 20, ValueSize: valueSize, MaxInFlight: 64}, 1000, nil)
+			report := runRequests(t, newMemoryStore(t), Config{Workload: name, KeyCount: 20, ValueSize: valueSize, MaxInFlight: 64, HoldTTL: 20 * time.Millisecond}, 1000, nil)
 			require.NoError(t, report.CheckVerified(), name)
 			require.Zero(t, report.ErrorCount, name)
 			require.Positive(t, report.WriteCount+report.ReadCount, name)

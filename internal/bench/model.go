@@ -89,6 +89,13 @@ type model struct {
 	accounts []account // by rank
 	stripes  [stripeCount]stripe
 
+	// initialSum is the sum of the preloaded balances, modulo 2^64.
+	initialSum int64
+	transfers  samples[sampledTransfer]
+	// dueRefunds is indexed by rank and accessed atomically. It is nil unless holds expire.
+	dueRefunds     []int64
+	abandonedHolds samples[sampledHold]
+
 	violationMutex sync.Mutex
 	violationCount uint64
 	violations     []string
@@ -98,6 +105,15 @@ func (m *model) lockAccount(rank uint32) (*stripe, *account) {
 	s := &m.stripes[rank%stripeCount]
 	s.Lock()
 	return s, &m.accounts[rank]
+}
+
+func (m *model) listTouchedRanks() (ranks []uint32) {
+	for rank := range m.accounts {
+		if m.accounts[rank].isTouched {
+			ranks = append(ranks, uint32(rank))
+		}
+	}
+	return ranks
 }
 
 // acquireHold returns the index of an idle hold of the account. If all are in

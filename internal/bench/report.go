@@ -27,6 +27,9 @@ type Report struct {
 	Verification   Verification `json:"verification"`
 	// Figures describes the last phase.
 	Figures
+	// AbortedShare is set if the workload conserves money. It is the share of the last phase's transactions that were
+	// neither committed nor declined.
+	AbortedShare *float64 `json:"aborted_share,omitempty"`
 	// WarmupErrorCount is set by Run.
 	WarmupErrorCount uint64 `json:"warmup_error_count"`
 	// ErrorExamples holds one message per error code, from any phase.
@@ -144,6 +147,10 @@ func (r *Report) GetPhase(name string) Figures {
 	return Figures{}
 }
 
+func (f *Figures) getAbortedShare() float64 {
+	return float64(f.ErrorCount) / float64(max(f.WriteCount+f.ConditionFailedCount+f.ErrorCount, 1))
+}
+
 // CheckVerified returns why Verified is false, or nil.
 func (r *Report) CheckVerified() error {
 	switch {
@@ -166,8 +173,14 @@ func (r *Report) WriteText(output io.Writer) {
 	}
 	printLatency("writes", r.WritesPerSecond, r.WriteLatency)
 	printLatency("reads", r.ReadsPerSecond, r.ReadLatency)
-	if r.FlowLatency != (Latency{}) {
+	if r.FlowLatency != (Latency{}) && r.ReadCount > 0 {
 		printLatency("flows", r.ReadsPerSecond, r.FlowLatency) // a flow has one read
+	}
+	if r.AbortedShare != nil {
+		fmt.Fprintf(output, "aborted: %.3f%%, money conserved: %t\n", *r.AbortedShare*100, r.Verification.IsConserved)
+	}
+	if r.Verification.ReceiptCount > 0 {
+		fmt.Fprintf(output, "delay of %d sampled refunds: %s\n", r.Verification.ReceiptCount, r.Verification.RefundDelay.formatLatency())
 	}
 	if server := r.Server; server != nil {
 		fmt.Fprintf(output, "servers: %.1f cores, %.1f µs and %.0f device bytes per write, %d MiB peak\n",

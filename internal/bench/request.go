@@ -51,6 +51,12 @@ func (b *requestBuffer) buildRequest(c *call) {
 		b.request.Operations, b.request.Idempotency = b.operationPointers[:2], &b.idempotency
 	case placeHold, captureHold, voidHold, creditMerchant:
 		b.buildFlowWrite(c)
+	case transferMoney:
+		b.buildTransfer(c)
+	case authorizeExpiring:
+		b.buildExpiringAuthorization(c)
+	case captureExpiring, voidExpiring:
+		b.buildExpiringRelease(c)
 	case readBalance:
 		first.Key = data.appendBalanceKey(b.keys[0][:0], c.rank)
 	case readRecord:

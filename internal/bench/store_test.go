@@ -22,6 +22,11 @@ type storedRecord struct {
 	expiresAt time.Time
 }
 
+type storedTimer struct {
+	put    *onelogv1.Operation
+	record storedRecord
+}
+
 // storeFault replaces the execution of a request, or returns nil to leave it.
 type storeFault func(store *memoryStore, request *onelogv1.Request) *onelogv1.Response
 
@@ -37,6 +42,11 @@ type memoryStore struct {
 	responses         map[string]*onelogv1.Response // by idempotency key
 	lastVersion       uint64
 	fault             storeFault
+	// timers is in the order of the puts. Each runs refundDelay after its deadline, at the next request.
+	timers      []storedTimer
+	refundDelay time.Duration
+	// timeOffset is negative while a timer runs after its time.
+	timeOffset time.Duration
 }
 
 func newMemoryStore(t *testing.T) *memoryStore {
@@ -88,6 +98,7 @@ func (s *memoryStore) Submit(_ context.Context, message *onelogv1.Request, done 
 
 func (s *memoryStore) executeRequest(message *onelogv1.Request) *onelogv1.Response {
 	response := &onelogv1.Response{Outcome: request.Applied}
+	s.runTimers()
 	if message.Scan != nil {
 		for _, key := range slices.Sorted(maps.Keys(s.records)) {
 			if record := s.records[key]; strings.HasPrefix(key, string(message.Scan.Prefix)) {
@@ -112,6 +123,20 @@ func (s *memoryStore) executeRequest(message *onelogv1.Request) *onelogv1.Respon
 	return response
 }
 
+func (s *memoryStore) runTimers() {
+	for len(s.timers) > 0 && time.Since(s.timers[0].record.expiresAt) >= s.refundDelay {
+		timer := s.timers[0]
+		s.timers, s.timeOffset = s.timers[1:], time.Until(timer.record.expiresAt)+s.refundDelay
+		if key := string(timer.put.Key); s.records[key].version == timer.record.version {
+			delete(s.records, key)
+			for _, operation := range request.DecodeOnExpiry(timer.put.OnExpiry) {
+				s.executeOperation(operation)
+			}
+		}
+	}
+	s.timeOffset = 0
+}
+
 func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1.Result, bool) {
 	key := string(operation.Key)
 	current := s.records[key]
@@ -121,7 +146,7 @@ func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1
 	result, next := &onelogv1.Result{Version: current.version, Value: current.value}, storedRecord{value: bytes.Clone(operation.Value)}
 	switch operation.Type {
 	case onelogv1.OperationType_OPERATION_TYPE_GET:
-		if s.reportsExpiry {
+		if s.reportsExpiry || !strings.Contains(key, "token") || len(s.timers) > 0 {
 			result.ExpiresAtMs = uint64(max(current.expiresAt.UnixMilli(), 0))
 		}
 		return result, true
@@ -141,11 +166,14 @@ func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1
 			return new(onelogv1.Result), true
 		}
 		if operation.TtlMs != 0 {
-			next.expiresAt = time.Now().Add(time.Duration(operation.TtlMs) * time.Millisecond)
+			next.expiresAt = time.Now().Add(s.timeOffset + time.Duration(operation.TtlMs)*time.Millisecond)
 		}
 	}
 	s.lastVersion++
 	next.version, result.Version, result.Value = s.lastVersion, s.lastVersion, nil
 	s.previous[key], s.records[key] = current, next
+	if operation.Type == request.PutWithOnExpiry {
+		s.timers = append(s.timers, storedTimer{operation, next})
+	}
 	return result, true
 }

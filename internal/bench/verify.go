@@ -28,8 +28,13 @@ type Verification struct {
 	LiveTokenCount    uint64 `json:"live_token_count"`
 	ExpiredTokenCount uint64 `json:"expired_token_count"`
 	DeletedHoldCount  uint64 `json:"deleted_hold_count,omitempty"`
-	// RepeatCount counts authorizations that were sent again with their idempotency key.
+	// RepeatCount counts authorizations and transfers that were sent again with their idempotency key.
 	RepeatCount uint64 `json:"repeat_count"`
+	// IsConserved is set if the workload conserves money, and the balances have their initial sum.
+	IsConserved bool `json:"money_conserved,omitempty"`
+	// RefundDelay lasts from the expiry of a hold until the leader evaluates its on_expiry, for ReceiptCount holds of any phase.
+	RefundDelay  Latency `json:"refund_delay_ms,omitzero"`
+	ReceiptCount uint64  `json:"refund_sample_count,omitempty"`
 	// Problem is why the check could not finish.
 	Problem string `json:"problem,omitempty"`
 }
@@ -40,7 +45,9 @@ func (l *Load) verifyState(ctx context.Context) Verification {
 	var result Verification
 	// Tokens come first because they expire; balances last, so that they reveal a
 	// repeat that was executed again.
-	for _, verify := range []func(context.Context, *Verification) error{l.verifyTokens, l.verifyRepeats, l.verifyHolds, l.verifyBalances} {
+	for _, verify := range []func(context.Context, *Verification) error{
+		l.verifyTokens, l.verifyRepeats, l.verifyTransferRepeats, l.verifyHolds, l.verifyConservation, l.verifyReceipts, l.verifyBalances,
+	} {
 		if err := verify(ctx, &result); err != nil {
 			result.Problem = err.Error()
 			break
@@ -58,12 +65,7 @@ func (l *Load) newCheckedRead(key []byte, check func(*onelogv1.Result) error) ba
 }
 
 func (l *Load) verifyBalances(ctx context.Context, result *Verification) error {
-	var ranks []uint32
-	for rank := range l.model.accounts {
-		if l.model.accounts[rank].isTouched {
-			ranks = append(ranks, uint32(rank))
-		}
-	}
+	ranks := l.model.listTouchedRanks()
 	result.BalanceCount = uint64(len(ranks))
 	return l.runBatch(ctx, "verify balances", len(ranks), func(index int) batchItem {
 		a := &l.model.accounts[ranks[index]]
@@ -136,6 +138,21 @@ func (l *Load) verifyTokens(ctx context.Context, result *Verification) error {
 	return err
 }
 
+// isRepeatable reports whether a write is in the first half of its retention. A repeat after the
+// retention would correctly execute again, so runRepeats ends within the second half.
+func (l *Load) isRepeatable(sent time.Duration) bool {
+	return l.TokenTTL > 10*expiryMargin && l.getTime() < sent+l.TokenTTL/2
+}
+
+func (l *Load) runRepeats(ctx context.Context, label string, count int, getItem func(index int) batchItem) error {
+	if count == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.TokenTTL/2-expiryMargin)
+	defer cancel()
+	return l.runBatch(ctx, label, count, getItem)
+}
+
 // verifyRepeats sends recent authorizations again, and expects their first results.
 func (l *Load) verifyRepeats(ctx context.Context, result *Verification) error {
 	kind := authorizePayment
@@ -145,20 +162,14 @@ func (l *Load) verifyRepeats(ctx context.Context, result *Verification) error {
 	if l.weights[kind] == 0 {
 		return nil
 	}
-	// A repeat after the retention would correctly execute again, so all of them
-	// must finish within the second half of it.
 	var recent []token
 	for _, t := range l.model.collectTokens() {
-		if len(recent) < maxRepeatCount && l.TokenTTL > 10*expiryMargin && l.getTime() < t.sent+l.TokenTTL/2 {
+		if len(recent) < maxRepeatCount && l.isRepeatable(t.sent) {
 			recent = append(recent, t)
 		}
 	}
-	if result.RepeatCount = uint64(len(recent)); len(recent) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, l.TokenTTL/2-expiryMargin)
-	defer cancel()
-	return l.runBatch(ctx, "repeat authorizations", len(recent), func(index int) batchItem {
+	result.RepeatCount = uint64(len(recent))
+	return l.runRepeats(ctx, "repeat authorizations", len(recent), func(index int) batchItem {
 		t, buffer := &recent[index], new(requestBuffer)
 		buffer.buildRequest(&call{load: l, callState: callState{kind: kind, rank: t.rank, stamp: t.stamp, delta: -getAmount(t.stamp)}})
 		return batchItem{&buffer.request, func(results []*onelogv1.Result) {

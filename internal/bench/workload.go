@@ -17,6 +17,10 @@ const (
 	captureHold
 	voidHold
 	creditMerchant
+	transferMoney
+	authorizeExpiring
+	captureExpiring
+	voidExpiring
 	readBalance
 	readHold
 	readRecord
@@ -40,12 +44,16 @@ const (
 type workload struct {
 	weights            [callKindCount]uint32
 	uniform, singleKey bool
-	// hasFlows makes each arrival a flow, whose steps weights counts.
-	hasFlows            bool
-	defaultClientCount  int
-	defaultKeyCount     uint64
-	defaultRecordCount  int
-	holdSize, tokenSize int
+	// hasFlows makes each arrival a flow from firstStep on, whose steps weights counts.
+	hasFlows  bool
+	firstStep callKind
+	// conservesMoney is set if no request changes the sum of the balances, once all holds have ended.
+	conservesMoney, hasHotAccount bool
+	minKeyCount                   uint64
+	defaultClientCount            int
+	defaultKeyCount               uint64
+	defaultRecordCount            int
+	holdSize, tokenSize           int
 }
 
 var paymentWeights = [callKindCount]uint32{changeBalance: 2, replaceHold: 1, createToken: 1, readBalance: 1}
@@ -58,11 +66,19 @@ var workloads = map[string]workload{
 		defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize,
 	},
 	"authorize":   {weights: [callKindCount]uint32{authorizePayment: 1}, defaultKeyCount: defaultKeyCount, tokenSize: maxResponseSize},
-	"services":    {weights: flowWeights, hasFlows: true, defaultClientCount: 300, defaultKeyCount: defaultKeyCount, tokenSize: meanMixedSize},
+	"services":    {weights: flowWeights, hasFlows: true, firstStep: readBalance, defaultClientCount: 300, defaultKeyCount: defaultKeyCount, tokenSize: meanMixedSize},
 	"hot-key":     {weights: [callKindCount]uint32{changeBalance: 1}, singleKey: true},
 	"large-value": {weights: [callKindCount]uint32{replaceHold: 4, readHold: 1}, defaultKeyCount: 1000, holdSize: 100 << 10},
 	"read-only":   {weights: [callKindCount]uint32{readBalance: 1}, defaultKeyCount: defaultKeyCount},
 	"scan":        {weights: [callKindCount]uint32{scanRecords: 1}, defaultKeyCount: 100_000, defaultRecordCount: 20},
+	"transfer":    {weights: [callKindCount]uint32{transferMoney: 1}, conservesMoney: true, minKeyCount: 2, defaultKeyCount: defaultKeyCount},
+	"transfer-hot": {
+		weights: [callKindCount]uint32{transferMoney: 1}, conservesMoney: true, hasHotAccount: true, minKeyCount: 3, defaultKeyCount: defaultKeyCount,
+	},
+	"hold": {
+		weights: expiringHoldWeights, hasFlows: true, firstStep: authorizeExpiring, conservesMoney: true,
+		defaultKeyCount: defaultKeyCount, tokenSize: defaultTokenSize,
+	},
 }
 
 // GetWorkloadNames returns the valid values of Config.Workload.
@@ -93,7 +109,7 @@ func GetDefaultClientCount(workloadName string) int {
 func (w *workload) getArrivalRate(rate float64) float64 {
 	writes, reads := w.sumWeights()
 	if w.hasFlows {
-		return rate * float64(w.weights[readBalance]) / float64(writes)
+		return rate * float64(w.weights[w.firstStep]) / float64(writes)
 	}
 	if reads > writes {
 		return rate
@@ -104,7 +120,7 @@ func (w *workload) getArrivalRate(rate float64) float64 {
 // buildKindTable repeats each kind of arrival by its weight, for a uniform draw.
 func (w *workload) buildKindTable() []callKind {
 	if w.hasFlows {
-		return []callKind{readBalance}
+		return []callKind{w.firstStep}
 	}
 	var table []callKind
 	for kind, weight := range w.weights {
