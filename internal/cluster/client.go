@@ -123,7 +123,7 @@ func (c *Client) CallLeader(ctx context.Context, shardID uint32, call func(addre
 	return Retry(ctx, func() error {
 		err := c.callEachNode(ctx, shardID, call)
 		if err != nil && !retry.IsPermanent(err) {
-			c.refreshTopology(ctx, shardID)
+			c.RefreshTopology(ctx, shardID)
 		}
 		return err
 	})
@@ -180,9 +180,9 @@ func listMemberNodes(nodeStatus *nodev1.NodeStatus, shardID uint32) (nodeIDs []u
 	return nodeIDs
 }
 
-// refreshTopology also asks the metadata group, because all of the shard's former nodes may have left the
+// RefreshTopology also asks the metadata group, because all of the shard's former nodes may have left the
 // cluster. If that group has left too, it asks the other nodes and the endpoints.
-func (c *Client) refreshTopology(ctx context.Context, shardID uint32) {
+func (c *Client) RefreshTopology(ctx context.Context, shardID uint32) {
 	topology := c.GetTopology()
 	var addresses []string
 	for _, nodeID := range slices.Concat(topology.Shards[shardID].NodeIds, topology.Shards[keyspace.MetadataShard].NodeIds) {

@@ -64,6 +64,11 @@ func (c *Connections) GetNode(address string) nodev1.NodeClient {
 	return c.getNodeThrough(address, c.relays.getRelay(address))
 }
 
+// GetConnection returns the connection to address, for the node's other services.
+func (c *Connections) GetConnection(address string) grpc.ClientConnInterface {
+	return addressConnection{c, address}
+}
+
 // getNodeThrough returns a client that calls directly if relayAddress is "".
 func (c *Connections) getNodeThrough(address, relayAddress string) nodev1.NodeClient {
 	if relayAddress != "" {

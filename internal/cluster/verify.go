@@ -146,7 +146,7 @@ func (c *Client) getChecksum(ctx context.Context, nodeID, shardID uint32, index 
 	topology := c.GetTopology()
 	descriptor := planner.FindNode(topology, nodeID)
 	if descriptor == nil {
-		c.refreshTopology(ctx, shardID)
+		c.RefreshTopology(ctx, shardID)
 		return nil, true, fmt.Errorf("node %d is not in topology version %d", nodeID, topology.Version)
 	}
 	nodeStatus, err := c.checkNode(ctx, topology, descriptor)

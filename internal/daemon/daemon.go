@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
@@ -172,6 +173,9 @@ func serveNode(ctx context.Context, config Config, local *node.Node, api *server
 	controller := cluster.NewController(config.Cluster)
 	grpcServer := api.NewGRPCServer(tlsConfig)
 	nodev1.RegisterNodeServer(grpcServer, local.GetService())
+	nodev1.RegisterLogServer(grpcServer, local.GetLogService())
+	cuts := logreader.NewCutPublisher(local.LoadRoutingTopology, config.Node.Dial)
+	nodev1.RegisterCutsServer(grpcServer, cuts)
 	controller.RegisterAdmin(grpcServer)
 	administrative := http.NewServeMux()
 	if config.NewAdministrativeHandlers != nil {
@@ -189,6 +193,10 @@ func serveNode(ctx context.Context, config Config, local *node.Node, api *server
 	if ports.health != nil {
 		group.Go(func() error { return ignoreError(probeServer.Serve(ports.health), http.ErrServerClosed) })
 	}
+	group.Go(func() error {
+		cuts.Run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		err := controller.Run(ctx)
 		return ignoreError(err, ctx.Err())

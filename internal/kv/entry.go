@@ -35,6 +35,8 @@ const (
 	// tagDecision adds a Decision, and tagNoDecision removes one.
 	tagDecision   byte = 9
 	tagNoDecision byte = 10
+	// tagIncrement is a delta, followed by the fields of tagRecord. entryReader reports it as tagRecord.
+	tagIncrement byte = 11
 )
 
 // effect is one change of a shard's state. Only the fields of its tag are valid.
@@ -42,6 +44,8 @@ type effect struct {
 	tag byte
 
 	key, record []byte
+	isIncrement bool
+	delta       int64
 
 	clientID, sequence, firstUnanswered, expiresAt uint64
 	response                                       []byte
@@ -63,9 +67,9 @@ func appendEntryHeader(entry []byte, time *shardtime.Time, setsLag bool) []byte 
 	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(append(entry, flagLag), time.Deadline), uint64(time.RetentionLag))
 }
 
-// appendRecordEffect also returns the copies of key and record inside the entry.
-func appendRecordEffect(entry, key, record []byte) (extended, storedKey, storedRecord []byte) {
-	entry = wire.AppendBytes(append(entry, tagRecord), key)
+// appendRecordFields also returns the copies of key and record inside the entry.
+func appendRecordFields(entry, key, record []byte) (extended, storedKey, storedRecord []byte) {
+	entry = wire.AppendBytes(entry, key)
 	storedKey = entry[len(entry)-len(key):]
 	entry = wire.AppendBytes(entry, record)
 	return entry, storedKey, entry[len(entry)-len(record):]

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -49,6 +50,9 @@ func GetEntryData(entry *raftpb.Entry) []byte {
 type Change struct {
 	// Key is an engine key, and Record an encoded record, which is empty for a deletion.
 	Key, Record []byte
+	// IsIncrement is set if the record is the result of adding Delta.
+	IsIncrement bool
+	Delta       int64
 	// ShardTime is the entry's deadline time.
 	ShardTime uint64
 	// RequestNumber counts the request summaries of the entry up to Summary, which is the encoded
@@ -71,7 +75,7 @@ func VisitChanges(entry *raftpb.Entry, visit func(Change)) error {
 		case tagRequest:
 			change.RequestNumber, change.Summary = change.RequestNumber+1, next.message
 		case tagRecord:
-			change.Key, change.Record = next.key, next.record
+			change.Key, change.Record, change.IsIncrement, change.Delta = next.key, next.record, next.isIncrement, next.delta
 			visit(change)
 		}
 	}
@@ -85,6 +89,10 @@ func (r *entryReader) readEffect(next *effect) bool {
 	}
 	switch next.tag = r.decoder.ReadUint8(); next.tag {
 	case tagRecord:
+		next.isIncrement, next.delta = false, 0
+		next.key, next.record = r.decoder.ReadBytes(), r.decoder.ReadBytes()
+	case tagIncrement:
+		next.tag, next.isIncrement, next.delta = tagRecord, true, protowire.DecodeZigZag(r.decoder.ReadUvarint())
 		next.key, next.record = r.decoder.ReadBytes(), r.decoder.ReadBytes()
 	case tagResult:
 		next.clientID, next.sequence = r.decoder.ReadUint64(), r.decoder.ReadUvarint()

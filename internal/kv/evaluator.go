@@ -41,8 +41,9 @@ type Evaluator struct {
 	pendingResults map[sessionKey][]byte
 
 	// entry is the open entry, or nil.
-	entry []byte
-	time  shardtime.Time
+	entry   []byte
+	summary pendingSummary
+	time    shardtime.Time
 	// measuredTime is the retention time at the start of the term plus the service
 	// time since, until measuredAt. Retentions count from it.
 	measuredTime uint64
@@ -102,7 +103,7 @@ func (e *Evaluator) RequestChecksum() { e.entry[0] |= flagChecksum }
 // the Evaluator must be discarded.
 func (e *Evaluator) SealEntry() []byte {
 	entry := e.entry
-	e.entry = nil
+	e.entry, e.summary = nil, pendingSummary{}
 	e.sealedCount++
 	return entry
 }
@@ -151,6 +152,8 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 // beginExecution sets the time for a task with resolved records.
 func (e *Evaluator) beginExecution(task *Task, now uint64, scratch *Scratch) {
 	e.OpenEntry(now)
+	e.beginRequest(0)
+	e.summary.isExpiry = task.isExpiry
 	e.requestTime.deadline, e.requestTime.now = e.time.Deadline, now
 	clearRewoundRecords(&e.time, task, scratch.records)
 }
@@ -173,8 +176,13 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 		if task.lookups[change.operationIndex].name == lookupAppend {
 			scratch.key = appendDigits(scratch.key, change.record.Version)
 		}
-		e.logRecord(scratch)
-		if operation := task.Request.Operations[change.operationIndex]; operation.Type == request.PutWithOnExpiry {
+		operation := task.Request.Operations[change.operationIndex]
+		if operation.Type == request.Increment {
+			e.logIncrement(operation.Delta, scratch)
+		} else {
+			e.logRecord(scratch)
+		}
+		if operation.Type == request.PutWithOnExpiry {
 			e.startTimer(task, operation.Key, change.record, scratch)
 		}
 	}
@@ -189,8 +197,14 @@ func (e *Evaluator) addRecord(task *Task, index int, scratch *Scratch) {
 
 // logRecord logs scratch.record under scratch.key.
 func (e *Evaluator) logRecord(scratch *Scratch) {
+	e.logSummary()
+	e.entry = append(e.entry, tagRecord)
+	e.logRecordFields(scratch)
+}
+
+func (e *Evaluator) logRecordFields(scratch *Scratch) {
 	var key, record []byte
-	e.entry, key, record = appendRecordEffect(e.entry, scratch.key, scratch.record)
+	e.entry, key, record = appendRecordFields(e.entry, scratch.key, scratch.record)
 	e.overlay[aliasString(key)] = overlayRecord{record: record, entryNumber: e.sealedCount}
 }
 

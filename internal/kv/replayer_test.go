@@ -67,7 +67,7 @@ func TestReplayer_RefusesAGapARepeatAndAMalformedEntry(t *testing.T) {
 
 func TestVisitChanges_AssignsEachRecordToItsRequest(t *testing.T) {
 	encodeRecord := func(key string) []byte {
-		encoded, _, _ := appendRecordEffect(nil, []byte(key), nil)
+		encoded, _, _ := appendRecordFields([]byte{tagRecord}, []byte(key), nil)
 		return encoded
 	}
 	// Both requests have the same summary.

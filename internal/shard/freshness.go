@@ -83,6 +83,11 @@ func (s *Shard) checkFreshness() bool {
 	return false
 }
 
+// IsCurrent reports whether the replica follows a leader, and so will soon apply what commits.
+func (s *Shard) IsCurrent() bool {
+	return s.IsActive() && s.GetLeaderNodeID() != 0 && !s.IsLagging() && s.checkFreshness()
+}
+
 // refuseStaleRead redirects, so that routers try another replica.
 func (s *Shard) refuseStaleRead(task *Task) {
 	response := NewRedirect(s.GetLeaderNodeID())

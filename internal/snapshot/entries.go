@@ -18,10 +18,16 @@ func computeBatchChecksum(batch *nodev1.EntryBatch) uint64 {
 
 // EncodeEntries encodes one or more consecutive entries of the log that follows a snapshot.
 func EncodeEntries(entries []*raftpb.Entry) *nodev1.EntryBatch {
-	batch := &nodev1.EntryBatch{FirstIndex: entries[0].GetIndex()}
+	var encoded []byte
 	for _, entry := range entries {
-		batch.Entries = wire.AppendEntry(batch.Entries, entry)
+		encoded = wire.AppendEntry(encoded, entry)
 	}
+	return NewEntryBatch(entries[0].GetIndex(), encoded)
+}
+
+// NewEntryBatch takes consecutive entries in the encoding of wire.AppendEntry.
+func NewEntryBatch(firstIndex uint64, encoded []byte) *nodev1.EntryBatch {
+	batch := &nodev1.EntryBatch{FirstIndex: firstIndex, Entries: encoded}
 	batch.Checksum = computeBatchChecksum(batch)
 	return batch
 }

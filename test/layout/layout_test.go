@@ -25,6 +25,7 @@ var layers = [][]string{
 	{"node/repair"},
 	{"node"},
 	{"cluster"},
+	{"logreader"},
 	{"backup"},
 	{"recovery"},
 	{"server"},

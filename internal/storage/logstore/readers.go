@@ -9,7 +9,7 @@ import (
 const (
 	// readerLease is how long a reader's positions last, and so the time in which an interrupted one can continue.
 	readerLease    = 5 * time.Minute
-	maxReaderCount = 16
+	maxReaderCount = 256
 )
 
 // externalReader copies the log from outside the cluster. Like a lagging follower, it makes the log

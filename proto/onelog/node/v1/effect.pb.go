@@ -165,10 +165,6 @@ func (x *Decision) GetParts() []*Decision_Part {
 // RequestSummary precedes the effects of one request in an entry, and has what they do not show.
 type RequestSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each data record that follows: its onelog.v1.OperationType.
-	OperationTypes []uint32 `protobuf:"varint,1,rep,packed,name=operation_types,json=operationTypes,proto3" json:"operation_types,omitempty"`
-	// For each increment among them.
-	Deltas []int64 `protobuf:"zigzag64,2,rep,packed,name=deltas,proto3" json:"deltas,omitempty"`
 	// The attempt, if the request has parts in other shards.
 	AttemptId uint64 `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// The effects remove a record at its deadline, and run its operations.
@@ -205,20 +201,6 @@ func (x *RequestSummary) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RequestSummary.ProtoReflect.Descriptor instead.
 func (*RequestSummary) Descriptor() ([]byte, []int) {
 	return file_onelog_node_v1_effect_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RequestSummary) GetOperationTypes() []uint32 {
-	if x != nil {
-		return x.OperationTypes
-	}
-	return nil
-}
-
-func (x *RequestSummary) GetDeltas() []int64 {
-	if x != nil {
-		return x.Deltas
-	}
-	return nil
 }
 
 func (x *RequestSummary) GetAttemptId() uint64 {
@@ -448,13 +430,11 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x1d.onelog.node.v1.Decision.PartR\x05parts\x1a7\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tintent_id\x18\x02 \x01(\x06R\bintentId\"\x8d\x01\n" +
-	"\x0eRequestSummary\x12'\n" +
-	"\x0foperation_types\x18\x01 \x03(\rR\x0eoperationTypes\x12\x16\n" +
-	"\x06deltas\x18\x02 \x03(\x12R\x06deltas\x12\x1d\n" +
+	"\tintent_id\x18\x02 \x01(\x06R\bintentId\"X\n" +
+	"\x0eRequestSummary\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x1b\n" +
-	"\tis_expiry\x18\x04 \x01(\bR\bisExpiry\"O\n" +
+	"\tis_expiry\x18\x04 \x01(\bR\bisExpiryJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"O\n" +
 	"\x0fRecordExtension\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x04R\n" +
 	"deadlineMs\x12\x1b\n" +

@@ -1,0 +1,146 @@
+package logreader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/retry"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+const (
+	// maxPause bounds the wait for the result of an attempt, if its publisher hangs.
+	maxPause = attemptTimeoutFactor * maxHoldTimeout
+	// eventTimeout exceeds an interval, an attempt and a survey that waits for a hung node.
+	eventTimeout = 7 * time.Second
+	// maxCutCount cuts wait for a reader that is behind. A further one replaces the newest.
+	maxCutCount = 64
+)
+
+// pendingCut is a cut that the reader has not reached.
+type pendingCut struct {
+	*cluster.Cut
+	arrivalTime time.Time
+}
+
+// TakeCut returns the first cut that the cluster's publisher begins after the call. It repeats as cluster.Retry does.
+func TakeCut(ctx context.Context, client *cluster.Client) (cut *cluster.Cut, _ error) {
+	err := cluster.Retry(ctx, func() error {
+		var failure error
+		err := watchCuts(ctx, client, func(event *nodev1.CutEvent) (isDone bool) {
+			if event.Failure != "" {
+				failure = errors.New(event.Failure)
+			}
+			cut = decodeCut(event, client.GetTopology())
+			return !event.IsStarting
+		})
+		return errors.Join(err, failure)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("take a cut: %w", err)
+	}
+	return cut, nil
+}
+
+func decodeCut(event *nodev1.CutEvent, topology *nodev1.Topology) *cluster.Cut {
+	if len(event.Positions) != len(topology.Shards)-1 {
+		return nil
+	}
+	return &cluster.Cut{Positions: append([]*nodev1.CutPosition{nil}, event.Positions...), ClusterTimeMs: event.ClusterTimeMs}
+}
+
+// watchCuts passes handle the events of the first node of the metadata group that answers. It returns
+// nil when handle is done, and otherwise after the failure of a publisher that has answered, or of all.
+func watchCuts(ctx context.Context, client *cluster.Client, handle func(*nodev1.CutEvent) (isDone bool)) error {
+	topology := client.GetTopology()
+	var failures []error
+	for _, nodeID := range slices.Sorted(slices.Values(topology.Shards[keyspace.MetadataShard].NodeIds)) {
+		address, hasAnswered := planner.FindNode(topology, nodeID).GetClientAddress(), false
+		err := watchPublisher(ctx, client, address, func(event *nodev1.CutEvent) bool {
+			hasAnswered = true
+			return handle(event)
+		})
+		if err == nil {
+			return nil
+		}
+		if failures = append(failures, fmt.Errorf("node %d at %s: %w", nodeID, address, err)); hasAnswered || retry.IsPermanent(err) {
+			return errors.Join(failures...)
+		}
+	}
+	client.RefreshTopology(ctx, keyspace.MetadataShard)
+	return errors.Join(failures...)
+}
+
+func watchPublisher(ctx context.Context, client *cluster.Client, address string, handle func(*nodev1.CutEvent) (isDone bool)) error {
+	// The short timeout of this call excludes a hung node.
+	if _, err := client.GetStatus(ctx, address, true); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(eventTimeout, func() { cancel(fmt.Errorf("no cut was attempted for %s", eventTimeout)) })
+	defer timer.Stop()
+	stream, err := nodev1.NewCutsClient(client.GetConnection(address)).WatchCuts(ctx, &nodev1.WatchCutsRequest{ClusterId: client.GetTopology().ClusterId})
+	for err == nil {
+		var event *nodev1.CutEvent
+		if event, err = stream.Recv(); err == nil && handle(event) {
+			return nil
+		}
+		timer.Reset(eventTimeout)
+	}
+	return err
+}
+
+// receiveCuts queues cuts until ctx ends.
+func (r *Reader) receiveCuts(ctx context.Context) {
+	for {
+		_ = watchCuts(ctx, r.client, func(event *nodev1.CutEvent) bool {
+			r.handleCutEvent(event)
+			return false
+		})
+		r.handleCutEvent(&nodev1.CutEvent{})
+		if clock.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+}
+
+func (r *Reader) handleCutEvent(event *nodev1.CutEvent) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer r.signalChange()
+	r.pauseEndTime = time.Time{}
+	if event.IsStarting {
+		r.pauseEndTime = time.Now().Add(maxPause)
+	} else if cut := decodeCut(event, r.client.GetTopology()); cut != nil {
+		r.cuts = append(r.cuts[:min(len(r.cuts), maxCutCount-1)], pendingCut{cut, time.Now()})
+	}
+}
+
+// popReachedCut returns the oldest cut if the reader is exactly at it. It first discards the cuts that the
+// reader has passed, and those that a shard without a source would make the other shards wait for.
+func (r *Reader) popReachedCut() *cluster.Cut {
+	for len(r.cuts) > 0 {
+		cut, isReached, isReachable := r.cuts[0].Cut, true, true
+		for _, shard := range r.shards {
+			target := cut.Positions[shard.id]
+			isReached = isReached && shard.index == target.Index
+			isReachable = isReachable && shard.historyNumber == target.HistoryNumber &&
+				(shard.index == target.Index || shard.index < target.Index && !shard.hasNoSource)
+		}
+		if isReachable && !isReached {
+			return nil
+		}
+		if r.cuts = r.cuts[1:]; isReachable {
+			return cut
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package logreader
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// retentionInterval separates two calls of RetainLog to a node, and is their timeout.
+const retentionInterval = 2 * time.Second
+
+// ReleaseEntries lets the nodes truncate their logs up to positions, from which a restart of the caller would continue.
+// It also applies to a shard that AddShard has yet to add. Nil elements are skipped.
+func (r *Reader) ReleaseEntries(positions []*nodev1.CutPosition) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, position := range positions {
+		if position != nil {
+			r.retainedIndexes[position.ShardId] = position.Index
+		}
+	}
+}
+
+// EndRetention follows Close, and lets the nodes truncate all entries at once.
+func (r *Reader) EndRetention(ctx context.Context) {
+	topology, indexesByNode := r.client.GetTopology(), map[uint32]map[uint32]uint64{}
+	for _, descriptor := range topology.Nodes {
+		indexesByNode[descriptor.Id] = nil
+	}
+	r.sendRetention(ctx, topology, indexesByNode)
+}
+
+// renewRetention addresses every replica, because any may become the source. A failure only risks ErrTruncated.
+func (r *Reader) renewRetention(ctx context.Context) {
+	for {
+		startTime, topology := time.Now(), r.client.GetTopology()
+		r.sendRetention(ctx, topology, r.groupRetainedIndexes(topology))
+		if clock.Sleep(ctx, time.Until(startTime.Add(retentionInterval))) != nil || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+func (r *Reader) sendRetention(ctx context.Context, topology *nodev1.Topology, indexesByNode map[uint32]map[uint32]uint64) {
+	ctx, cancel := context.WithTimeout(ctx, retentionInterval)
+	defer cancel()
+	var group sync.WaitGroup
+	for nodeID, indexes := range indexesByNode {
+		group.Go(func() {
+			_, _ = r.client.GetNode(planner.FindNode(topology, nodeID).GetClientAddress()).RetainLog(ctx, &nodev1.RetainLogRequest{
+				ClusterId: topology.ClusterId, ReaderId: r.options.ReaderID, Indexes: indexes,
+			})
+		})
+	}
+	group.Wait()
+}
+
+// groupRetainedIndexes returns the indexes by node ID and shard ID.
+func (r *Reader) groupRetainedIndexes(topology *nodev1.Topology) map[uint32]map[uint32]uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	indexesByNode := map[uint32]map[uint32]uint64{}
+	for shardID, index := range r.retainedIndexes {
+		for _, nodeID := range topology.Shards[shardID].NodeIds {
+			if indexesByNode[nodeID] == nil {
+				indexesByNode[nodeID] = map[uint32]uint64{}
+			}
+			indexesByNode[nodeID][shardID] = index
+		}
+	}
+	return indexesByNode
+}
