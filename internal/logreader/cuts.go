@@ -121,6 +121,12 @@ func (r *Reader) handleCutEvent(event *nodev1.CutEvent) {
 		r.pauseEndTime = time.Now().Add(maxPause)
 	} else if cut := decodeCut(event, r.client.GetTopology()); cut != nil {
 		r.cuts = append(r.cuts[:min(len(r.cuts), maxCutCount-1)], pendingCut{cut, time.Now()})
+		for _, shard := range r.shards {
+			// The terms of one log never fall. Without this check, a shard that has lost entries would only seem idle.
+			if target := cut.Positions[shard.id]; shard.term != 0 && target.Term > shard.term && target.Index <= shard.index {
+				r.endShard(shard, ErrHistoryChanged)
+			}
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ var (
 	// ErrTruncated means that the replicas no longer have a shard's next entry.
 	ErrTruncated = errors.New("the nodes no longer have the next log entry")
 	// ErrHistoryChanged means that the shard's log is not the one of the position.
-	ErrHistoryChanged = errors.New("recover or restore has replaced the shard's log")
+	ErrHistoryChanged = errors.New("recover, restore or trust-disks has replaced the shard's log")
 )
 
 // ShardError ends the reading of one shard. Err is ErrTruncated or ErrHistoryChanged.
@@ -129,7 +129,7 @@ func (r *Reader) Close() {
 func (r *Reader) AddShard(position *nodev1.CutPosition) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	shard := &followedShard{id: position.ShardId, historyNumber: position.HistoryNumber, index: position.Index}
+	shard := &followedShard{id: position.ShardId, historyNumber: position.HistoryNumber, index: position.Index, term: position.Term}
 	r.shards[shard.id], r.retainedIndexes[shard.id] = shard, shard.index
 	r.chooseSource(shard)
 	r.signalChange()

@@ -33,8 +33,8 @@ const (
 
 // followedShard is the state of one shard in a Reader.
 type followedShard struct {
-	id                   uint32
-	historyNumber, index uint64
+	id                         uint32
+	historyNumber, index, term uint64
 	// nodeID is the source, which is not called before retryTime.
 	nodeID    uint32
 	retryTime time.Time
@@ -110,7 +110,9 @@ func (r *Reader) startCalls() {
 		request := &nodev1.ReadLogRequest{ClusterId: topology.ClusterId, MaxBytes: uint32(maxResponseBytes / len(r.sources))}
 		for _, shard := range call.shards {
 			shard.isRequested = true
-			request.Positions = append(request.Positions, &nodev1.CutPosition{ShardId: shard.id, HistoryNumber: shard.historyNumber, Index: shard.index})
+			request.Positions = append(request.Positions, &nodev1.CutPosition{
+				ShardId: shard.id, HistoryNumber: shard.historyNumber, Index: shard.index, Term: shard.term,
+			})
 		}
 		r.sources[nodeID].isBusy = true
 		timeout := r.sources[nodeID].callTimeout
@@ -182,7 +184,8 @@ func (r *Reader) acceptResponse(call *response) (accepted []ShardEntries) {
 		}
 		if len(result.entries) > 0 {
 			accepted = append(accepted, ShardEntries{ShardID: shard.id, HistoryNumber: shard.historyNumber, Entries: result.entries})
-			shard.index += uint64(len(result.entries))
+			last := result.entries[len(result.entries)-1]
+			shard.index, shard.term = last.GetIndex(), last.GetTerm()
 		}
 		if len(result.entries) > 0 || result.failure == nodev1.ShardLog_FAILURE_NONE {
 			shard.failures, shard.hasNoSource = nil, false

@@ -38,7 +38,8 @@ func (v *service) RetainLog(ctx context.Context, request *nodev1.RetainLogReques
 		if err != nil {
 			return nil, err
 		}
-		return &nodev1.Empty{}, s.log.SetReaderIndexes(request.ReaderId, request.Indexes)
+		s.log.SetReaderIndexes(request.ReaderId, request.Indexes)
+		return &nodev1.Empty{}, nil
 	})
 }
 

@@ -84,6 +84,8 @@ func (s *store) readLog(ctx context.Context, request *nodev1.ReadLogRequest) (*n
 		switch {
 		case errors.Is(read.Err, logstore.ErrTruncated):
 			result.Failure = nodev1.ShardLog_FAILURE_TRUNCATED
+		case errors.Is(read.Err, logstore.ErrOtherTerm):
+			result.Failure = nodev1.ShardLog_FAILURE_OTHER_HISTORY
 		case errors.Is(read.Err, logstore.ErrUnavailable) || s.checkAppliedEntryError(read.Shard, read.Err) != nil:
 			result.Failure = nodev1.ShardLog_FAILURE_UNAVAILABLE
 		case read.FirstIndex+read.Count <= read.LastIndex:
@@ -116,6 +118,8 @@ func (w *worker) findCommittedRange(position *nodev1.CutPosition) (committed log
 	if lastIndex <= position.Index && !hosted.IsCurrent() {
 		return committed, nodev1.ShardLog_FAILURE_UNAVAILABLE
 	}
-	committed = logstore.Range{Shard: position.ShardId, ReplicaID: hosted.GetID(), FirstIndex: position.Index + 1, LastIndex: lastIndex}
+	committed = logstore.Range{
+		Shard: position.ShardId, ReplicaID: hosted.GetID(), FirstIndex: position.Index + 1, LastIndex: lastIndex, PreviousTerm: position.Term,
+	}
 	return committed, nodev1.ShardLog_FAILURE_NONE
 }

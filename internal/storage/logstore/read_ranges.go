@@ -12,16 +12,21 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
+// ErrOtherTerm means that the entry before a range has an unexpected term.
+var ErrOtherTerm = errors.New("the preceding entry has another term")
+
 // Range is the entries of one replica that ReadRanges is asked for, and its result.
 type Range struct {
 	Shard                 uint32
 	ReplicaID             uint64
 	FirstIndex, LastIndex uint64
+	// PreviousTerm, unless 0, is the expected term of the entry before FirstIndex.
+	PreviousTerm uint64
 
 	// Entries has Count entries from FirstIndex on, in the encoding of wire.AppendEntry.
 	Entries []byte
 	Count   uint64
-	// Err is one of the errors of ReadEntries. The entries before it are valid.
+	// Err is ErrOtherTerm or one of the errors of ReadEntries. The entries before it are valid.
 	Err error
 }
 
@@ -74,7 +79,10 @@ func (s *Store) planRanges(ranges []Range) (sources []rangeSource) {
 			target.Err = ErrUnavailable
 		case target.FirstIndex <= shard.TruncatedIndex:
 			target.Err = ErrTruncated
-		case target.FirstIndex <= target.LastIndex:
+		case target.FirstIndex > target.LastIndex:
+		case target.PreviousTerm != 0 && target.PreviousTerm != shard.FindTerm(target.FirstIndex-1):
+			target.Err = ErrOtherTerm
+		default:
 			source := rangeSource{shard.getSource(shard.findExtentAfter(target.FirstIndex - 1)), target}
 			if len(sources) > 0 && source.file.sequence < sources[0].file.sequence {
 				sources = sources[:0]

@@ -1,8 +1,8 @@
 package logstore
 
 import (
-	"fmt"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -21,19 +21,21 @@ type externalReader struct {
 }
 
 // SetReaderIndexes keeps indexes, which replace those of the same readerID. Empty indexes remove the reader.
-func (s *Store) SetReaderIndexes(readerID uint64, indexes map[uint32]uint64) error {
+func (s *Store) SetReaderIndexes(readerID uint64, indexes map[uint32]uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(s.readers, func(id uint64, reader externalReader) bool { return id == readerID || now.After(reader.endTime) })
-	switch {
-	case len(indexes) == 0:
-	case len(s.readers) >= maxReaderCount:
-		return fmt.Errorf("the log has %d readers, which is its limit", len(s.readers))
-	default:
-		s.readers[readerID] = externalReader{indexes, now.Add(readerLease)}
+	if len(indexes) == 0 {
+		return
 	}
-	return nil
+	if len(s.readers) >= maxReaderCount {
+		// A running reader renews its indexes every few seconds, so this one has most likely ended.
+		delete(s.readers, slices.MinFunc(slices.Collect(maps.Keys(s.readers)), func(a, b uint64) int {
+			return s.readers[a].endTime.Compare(s.readers[b].endTime)
+		}))
+	}
+	s.readers[readerID] = externalReader{indexes, now.Add(readerLease)}
 }
 
 // isNeededByReader reports whether a reader lacks an entry of shard up to lastIndex. The caller holds the mutex.

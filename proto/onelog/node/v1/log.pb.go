@@ -29,7 +29,7 @@ const (
 	ShardLog_FAILURE_UNAVAILABLE ShardLog_Failure = 1
 	// The replica's log begins after the next entry.
 	ShardLog_FAILURE_TRUNCATED ShardLog_Failure = 2
-	// The replica follows a leader with another history number.
+	// The replica follows a leader with another history number, or has committed another entry at the position.
 	ShardLog_FAILURE_OTHER_HISTORY ShardLog_Failure = 3
 )
 
@@ -79,7 +79,7 @@ func (ShardLog_Failure) EnumDescriptor() ([]byte, []int) {
 type ReadLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The last entry of each shard that the caller has. The term is ignored.
+	// The last entry of each shard that the caller has. A term of 0 is not checked.
 	Positions []*CutPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The approximate size of the response. The node limits it.
 	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
