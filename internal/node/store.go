@@ -154,7 +154,7 @@ func (s *store) openFiles() (err error) {
 		return fmt.Errorf("open tables: %w", err)
 	}
 	logOptions := s.config.buildLogOptions(s.node.directory)
-	logOptions.Congestion, logOptions.OnFailure = &s.congestion, s.fail
+	logOptions.OnFailure = s.fail
 	logOptions.SyncedPosition = s.config.Marker.GetPosition()
 	logOptions.OnBoot = func(boots []logstore.Position) error {
 		s.config.Marker.PrepareBoot(boots)

@@ -9,12 +9,20 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
-// zeroFillSize is the size of each write that fills a new segment. A commit
-// may queue behind one such write in the device.
-const zeroFillSize = 256 << 10
+const (
+	// zeroFillSize is the size of each write that fills a new segment. A commit
+	// may queue behind one such write in the device.
+	zeroFillSize = 256 << 10
+	// syncMetadataSize is what the file system adds to a sync of blocks that are reserved but were never written.
+	syncMetadataSize = 2 * disk.BlockSize
+	// recentFrameCount is about the number of frames in Store.meanFrameSize.
+	recentFrameCount = 16
+)
 
-// zeroFill is a new segment file that is being filled with zeros. Overwriting
-// written blocks changes no file metadata, which makes each sync cheaper.
+// zeroFill is a new segment file whose blocks are reserved, and read as zeros.
+//
+// Writing the zeros costs each later frame its own size, and saves it syncMetadataSize. So they are written
+// only while frames are smaller than that, which is at a low load. See journal/zero-fill.md.
 type zeroFill struct {
 	path   string
 	file   disk.DirectFile
@@ -31,6 +39,13 @@ func (m *maintainer) getFillLimit() int64 {
 		return s.options.SegmentSize
 	}
 	return min(zeroFillSize+s.index.getActiveSegment().dataSize*5/4, s.options.SegmentSize)
+}
+
+// hasLargeFrames reports whether writing zeros would cost more bytes than it saves.
+func (s *Store) hasLargeFrames() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.meanFrameSize > syncMetadataSize
 }
 
 // continueFill creates or extends the file at path, and reports whether it is complete and synced.
@@ -63,8 +78,8 @@ func (m *maintainer) continueFill(path string) (isComplete bool, err error) {
 		m.zeros = disk.NewAlignedBuffer(int(min(size, zeroFillSize)))
 	}
 	for fill := m.fill; err == nil && fill.offset < size && min(fill.offset+zeroFillSize, size) <= m.getFillLimit(); {
-		if s.options.Congestion.GetRemainingTime() > 0 && fill.offset+zeroFillSize < size {
-			// The fill doubles the log's writes. Skipped blocks read as zeros too, and cost each sync a metadata write.
+		// The last write sets the file's size.
+		if s.hasLargeFrames() && fill.offset+zeroFillSize < size {
 			fill.offset += zeroFillSize
 			continue
 		}

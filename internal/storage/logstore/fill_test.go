@@ -3,7 +3,6 @@ package logstore
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,9 +55,7 @@ func TestStore_SpreadsZeroFillOverTheActiveSegment(t *testing.T) {
 		synctest.Wait()
 		for step := range 3 * 16 {
 			writtenBytes := h.store.GetStats().OverheadBytes
-			h.append(1, 0, segmentSize/16)
-			h.commit()
-			synctest.Wait()
+			h.writeSmallFrames(segmentSize / 16)
 			require.LessOrEqual(t, h.store.GetStats().OverheadBytes-writtenBytes, uint64(2*zeroFillSize+8*disk.BlockSize), "step %d", step)
 			require.NotEmpty(t, h.store.spares, "step %d", step)
 		}
@@ -71,20 +68,29 @@ func TestStore_SpreadsZeroFillOverTheActiveSegment(t *testing.T) {
 	})
 }
 
-func TestStore_SkipsZeroFillOnACongestedDiskAndRecovers(t *testing.T) {
+// writeSmallFrames grows the log by size, in frames of one block.
+func (h *harness) writeSmallFrames(size int) {
+	for range size / disk.BlockSize {
+		h.append(1, 0, 100)
+		h.commit()
+	}
+	synctest.Wait()
+}
+
+func TestStore_WritesZerosOnlyWhileFramesAreSmallAndRecovers(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		const segmentSize = 8 * zeroFillSize
 		h.close()
-		h.disk, h.history, h.options.Congestion = simdisk.New(1), h.history[:1], new(disk.Congestion)
+		h.disk, h.history = simdisk.New(1), h.history[:1]
 		h.options.SegmentSize, h.options.ReplayBudget, h.options.RetentionBudget = segmentSize, 8*segmentSize, 16*segmentSize
-		for range 1000 {
-			h.options.Congestion.ObserveSync(time.Millisecond)
-		}
 		h.open()
+		synctest.Wait()
+		overheadBytes := h.store.GetStats().OverheadBytes
+		h.writeSmallFrames(segmentSize)
+		require.Greater(t, h.store.GetStats().OverheadBytes-overheadBytes, uint64(segmentSize/2))
 		for _, mode := range crashModes {
 			synctest.Wait()
-			h.options.Congestion.ObserveSync(time.Second)
-			overheadBytes := h.store.GetStats().OverheadBytes
+			overheadBytes = h.store.GetStats().OverheadBytes
 			for range 2 * 16 {
 				h.append(1, 0, segmentSize/16)
 				h.commit()

@@ -49,9 +49,7 @@ type Options struct {
 	// compete with the engine's tables for the page cache. Turn it on for a file
 	// system without O_DIRECT. See journal/log-write-path.md.
 	BufferedWrites bool
-	// Congestion, if not nil, shortens the zero fill of new segments.
-	Congestion *disk.Congestion
-	Logger     *slog.Logger
+	Logger         *slog.Logger
 	// OnBoot runs before Open stores its boot, which is the last of boots. The others have their final offsets.
 	// Its error fails Open.
 	OnBoot func(boots []Position) error

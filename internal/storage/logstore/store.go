@@ -54,6 +54,8 @@ type Store struct {
 	counters Stats
 	// Segments are moved or dropped only after isTruncationEnabled, and not during Replay.
 	isTruncationEnabled, isReplaying bool
+	// meanFrameSize is a moving average of the padded frames.
+	meanFrameSize int64
 	// spareBytes is the size of the segments in spares.
 	spareBytes int64
 	// currentShards have no replica that lags.

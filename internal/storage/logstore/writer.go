@@ -239,6 +239,7 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 	s.mutex.Lock()
 	err := s.index.applyFrame(frame, records)
 	usesReserve := s.takeHeadroom(w.active.dataSize - frameOffset)
+	s.meanFrameSize += (w.active.dataSize - frameOffset - s.meanFrameSize) / recentFrameCount
 	s.counters.SyncCount++
 	s.counters.PayloadBytes += uint64(payloadSize)
 	s.counters.PaddingBytes += uint64(alignToBlock(int64(len(frame)))) - uint64(len(frame))
