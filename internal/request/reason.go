@@ -30,9 +30,11 @@ const (
 	ReasonAbandoned         = onelogv1.RefusalReason_REFUSAL_REASON_ABANDONED
 	ReasonDiskFull          = onelogv1.RefusalReason_REFUSAL_REASON_DISK_FULL
 	ReasonNodeBacklog       = onelogv1.RefusalReason_REFUSAL_REASON_NODE_BACKLOG
+	ReasonKeyLocked         = onelogv1.RefusalReason_REFUSAL_REASON_KEY_LOCKED
+	ReasonParticipantFailed = onelogv1.RefusalReason_REFUSAL_REASON_PARTICIPANT_FAILED
 
 	// ReasonCount exceeds every reason of this release.
-	ReasonCount = ReasonNodeBacklog + 1
+	ReasonCount = ReasonParticipantFailed + 1
 )
 
 // GetReasonCode returns the error code that goes with reason.

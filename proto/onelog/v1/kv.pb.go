@@ -386,6 +386,8 @@ const (
 	RefusalReason_REFUSAL_REASON_INCOMPLETE_REQUEST RefusalReason = 17
 	RefusalReason_REFUSAL_REASON_CONNECTION_FAILED  RefusalReason = 18
 	RefusalReason_REFUSAL_REASON_CLIENT_CLOSED      RefusalReason = 19
+	RefusalReason_REFUSAL_REASON_KEY_LOCKED         RefusalReason = 23
+	RefusalReason_REFUSAL_REASON_PARTICIPANT_FAILED RefusalReason = 24
 )
 
 // Enum value maps for RefusalReason.
@@ -414,6 +416,8 @@ var (
 		17: "REFUSAL_REASON_INCOMPLETE_REQUEST",
 		18: "REFUSAL_REASON_CONNECTION_FAILED",
 		19: "REFUSAL_REASON_CLIENT_CLOSED",
+		23: "REFUSAL_REASON_KEY_LOCKED",
+		24: "REFUSAL_REASON_PARTICIPANT_FAILED",
 	}
 	RefusalReason_value = map[string]int32{
 		"REFUSAL_REASON_UNSPECIFIED":        0,
@@ -439,6 +443,8 @@ var (
 		"REFUSAL_REASON_INCOMPLETE_REQUEST": 17,
 		"REFUSAL_REASON_CONNECTION_FAILED":  18,
 		"REFUSAL_REASON_CLIENT_CLOSED":      19,
+		"REFUSAL_REASON_KEY_LOCKED":         23,
+		"REFUSAL_REASON_PARTICIPANT_FAILED": 24,
 	}
 )
 
@@ -469,6 +475,75 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{5}
 }
 
+type Step_Type int32
+
+const (
+	Step_TYPE_UNSPECIFIED Step_Type = 0
+	// Evaluates Request.operations and logs an intent.
+	Step_TYPE_PREPARE Step_Type = 1
+	Step_TYPE_COMMIT  Step_Type = 2
+	Step_TYPE_ABORT   Step_Type = 3
+	// Evaluates gets and checks, and locks their keys in memory.
+	Step_TYPE_LOCK Step_Type = 4
+	// Ends such a lock. The outcome is "condition failed" if it has not lasted until now.
+	Step_TYPE_UNLOCK Step_Type = 5
+	// Asks the home for the outcome of an attempt, which is "condition failed" while it is undecided.
+	Step_TYPE_QUERY Step_Type = 6
+	// A query for a request of higher priority that waits for the attempt.
+	Step_TYPE_WOUND Step_Type = 7
+)
+
+// Enum value maps for Step_Type.
+var (
+	Step_Type_name = map[int32]string{
+		0: "TYPE_UNSPECIFIED",
+		1: "TYPE_PREPARE",
+		2: "TYPE_COMMIT",
+		3: "TYPE_ABORT",
+		4: "TYPE_LOCK",
+		5: "TYPE_UNLOCK",
+		6: "TYPE_QUERY",
+		7: "TYPE_WOUND",
+	}
+	Step_Type_value = map[string]int32{
+		"TYPE_UNSPECIFIED": 0,
+		"TYPE_PREPARE":     1,
+		"TYPE_COMMIT":      2,
+		"TYPE_ABORT":       3,
+		"TYPE_LOCK":        4,
+		"TYPE_UNLOCK":      5,
+		"TYPE_QUERY":       6,
+		"TYPE_WOUND":       7,
+	}
+)
+
+func (x Step_Type) Enum() *Step_Type {
+	p := new(Step_Type)
+	*p = x
+	return p
+}
+
+func (x Step_Type) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Step_Type) Descriptor() protoreflect.EnumDescriptor {
+	return file_onelog_v1_kv_proto_enumTypes[6].Descriptor()
+}
+
+func (Step_Type) Type() protoreflect.EnumType {
+	return &file_onelog_v1_kv_proto_enumTypes[6]
+}
+
+func (x Step_Type) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Step_Type.Descriptor instead.
+func (Step_Type) EnumDescriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Type  OperationType          `protobuf:"varint,1,opt,name=type,proto3,enum=onelog.v1.OperationType" json:"type,omitempty"`
@@ -491,7 +566,9 @@ type Operation struct {
 	Imported *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
 	// 1 to 64 versions. Version 0 means absent.
 	ExpectedVersions []uint64 `protobuf:"fixed64,13,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
-	// Resolve only: returns no results. A node sets it for a caller that may not read every key.
+	// An increment or append returns an empty result, as each does outside the first operation's partition key.
+	// The increment then need not wait for other transactions on its counter. This needs format version 5.
+	// A resolve returns no results. A node sets that for a caller that may not read every key.
 	OmitsResults bool `protobuf:"varint,14,opt,name=omits_results,json=omitsResults,proto3" json:"omits_results,omitempty"`
 	// An encoded OperationList of at most 8 KiB, with 1 to 16 unconditional increments, appends, puts and deletes on
 	// the key's partition key. They run once, together with the record's removal at its expiry.
@@ -1075,8 +1152,8 @@ func (x *ScanRequest) GetEndBefore() []byte {
 	return nil
 }
 
-// Request is a scan, or 1 to 128 operations on one partition key that take
-// effect atomically. A request with only gets and checks is a read.
+// Request is a scan, or 1 to 128 operations that take effect atomically. Several partition keys need format
+// version 5, and the first one selects the shard. A request with only gets and checks is a read.
 type Request struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1109,7 +1186,9 @@ type Request struct {
 	ImportPosition *ImportPosition `protobuf:"bytes,12,opt,name=import_position,json=importPosition,proto3" json:"import_position,omitempty"`
 	// With retry_deadline_ms: the time since the call's start, to which nodes add their delays. It shows that the
 	// deadline has passed even if cluster time was set back. An age below 1 second may be omitted.
-	CallAgeMs     uint32 `protobuf:"varint,13,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
+	CallAgeMs uint32 `protobuf:"varint,13,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
+	// Only between nodes.
+	Step          *Step `protobuf:"bytes,15,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1314,101 @@ func (x *Request) GetCallAgeMs() uint32 {
 	return 0
 }
 
+func (x *Request) GetStep() *Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+// Step is a message between two shards of a transaction.
+type Step struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Type      Step_Type              `protobuf:"varint,1,opt,name=type,proto3,enum=onelog.v1.Step_Type" json:"type,omitempty"`
+	AttemptId uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	// From the vote. In an abort, 0 matches any intent of the attempt.
+	IntentId uint64 `protobuf:"varint,3,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	// A slot of the recipient, and in a prepare or lock also one of the sender.
+	Slot     uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	HomeSlot uint32 `protobuf:"varint,5,opt,name=home_slot,json=homeSlot,proto3" json:"home_slot,omitempty"`
+	// Prepare and lock: the lower value wins a conflict.
+	Priority      uint64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Step) GetType() Step_Type {
+	if x != nil {
+		return x.Type
+	}
+	return Step_TYPE_UNSPECIFIED
+}
+
+func (x *Step) GetAttemptId() uint64 {
+	if x != nil {
+		return x.AttemptId
+	}
+	return 0
+}
+
+func (x *Step) GetIntentId() uint64 {
+	if x != nil {
+		return x.IntentId
+	}
+	return 0
+}
+
+func (x *Step) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Step) GetHomeSlot() uint32 {
+	if x != nil {
+		return x.HomeSlot
+	}
+	return 0
+}
+
+func (x *Step) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 // ImportPosition identifies one write of an import, across processes and without a time
 // limit. A shard applies each position once, and answers a repeat as applied. The result of
 // a repeat has the key's stored version if the operation has Imported, and otherwise 0.
@@ -1255,7 +1429,7 @@ type ImportPosition struct {
 
 func (x *ImportPosition) Reset() {
 	*x = ImportPosition{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1441,7 @@ func (x *ImportPosition) String() string {
 func (*ImportPosition) ProtoMessage() {}
 
 func (x *ImportPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[8]
+	mi := &file_onelog_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1454,7 @@ func (x *ImportPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPosition.ProtoReflect.Descriptor instead.
 func (*ImportPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportPosition) GetImportId() uint64 {
@@ -1335,7 +1509,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1521,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[9]
+	mi := &file_onelog_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1534,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1424,7 +1598,7 @@ type TimeEpoch struct {
 
 func (x *TimeEpoch) Reset() {
 	*x = TimeEpoch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1610,7 @@ func (x *TimeEpoch) String() string {
 func (*TimeEpoch) ProtoMessage() {}
 
 func (x *TimeEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[10]
+	mi := &file_onelog_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1623,7 @@ func (x *TimeEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeEpoch.ProtoReflect.Descriptor instead.
 func (*TimeEpoch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TimeEpoch) GetEpoch() uint64 {
@@ -1484,7 +1658,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1670,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[11]
+	mi := &file_onelog_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1683,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -1573,14 +1747,16 @@ type Response struct {
 	// Scan only: the node has applied reverse or end_before.
 	IsRanged bool `protobuf:"varint,11,opt,name=is_ranged,json=isRanged,proto3" json:"is_ranged,omitempty"`
 	// Set if a resolve is applied. results and failed_index are then those of the resolved request.
-	Resolution    *Resolution `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	Resolution *Resolution `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
+	// Only for a Step: the ID of the new intent or lock. For a query, that of the intent which commits, or 0.
+	IntentId      uint64 `protobuf:"varint,15,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1768,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[12]
+	mi := &file_onelog_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1781,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1692,6 +1868,13 @@ func (x *Response) GetResolution() *Resolution {
 	return nil
 }
 
+func (x *Response) GetIntentId() uint64 {
+	if x != nil {
+		return x.IntentId
+	}
+	return 0
+}
+
 // Resolution is the final outcome of an idempotency key.
 type Resolution struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1705,7 +1888,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1900,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[13]
+	mi := &file_onelog_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1913,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolution) GetOutcome() Outcome {
@@ -1769,7 +1952,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1964,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[14]
+	mi := &file_onelog_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1977,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1868,7 +2051,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +2063,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[15]
+	mi := &file_onelog_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +2076,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1959,7 +2142,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2154,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[16]
+	mi := &file_onelog_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2167,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Leadership) GetNodeId() uint32 {
@@ -2018,7 +2201,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2213,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[17]
+	mi := &file_onelog_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2226,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -2075,7 +2258,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2270,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[18]
+	mi := &file_onelog_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2283,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutRequest) GetKey() []byte {
@@ -2165,7 +2348,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2360,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[19]
+	mi := &file_onelog_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2373,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteRequest) GetKey() []byte {
@@ -2243,7 +2426,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2438,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[20]
+	mi := &file_onelog_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2451,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2331,7 +2514,7 @@ type CompareAndSetRequest struct {
 
 func (x *CompareAndSetRequest) Reset() {
 	*x = CompareAndSetRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2526,7 @@ func (x *CompareAndSetRequest) String() string {
 func (*CompareAndSetRequest) ProtoMessage() {}
 
 func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[21]
+	mi := &file_onelog_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2539,7 @@ func (x *CompareAndSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareAndSetRequest.ProtoReflect.Descriptor instead.
 func (*CompareAndSetRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CompareAndSetRequest) GetKey() []byte {
@@ -2448,7 +2631,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2643,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[22]
+	mi := &file_onelog_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2656,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AppendRequest) GetPrefix() []byte {
@@ -2522,7 +2705,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2717,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[23]
+	mi := &file_onelog_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2730,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ResolveRequest) GetKey() []byte {
@@ -2575,7 +2758,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[24]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2770,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[24]
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2783,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -2634,7 +2817,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2829,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2842,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2701,7 +2884,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2896,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2909,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -2830,7 +3013,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[27]
+	mi := &file_onelog_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3025,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[27]
+	mi := &file_onelog_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3038,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -2882,7 +3065,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[28]
+	mi := &file_onelog_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3077,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[28]
+	mi := &file_onelog_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3090,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -2975,7 +3158,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"allowEmpty\x12\x18\n" +
 	"\areverse\x18\x06 \x01(\bR\areverse\x12\x1d\n" +
 	"\n" +
-	"end_before\x18\a \x01(\fR\tendBefore\"\xc4\x04\n" +
+	"end_before\x18\a \x01(\fR\tendBefore\"\xe9\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -2993,7 +3176,28 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	" \x01(\x04R\x0fretryDeadlineMs\x12(\n" +
 	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\x12B\n" +
 	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
-	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\"z\n" +
+	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12#\n" +
+	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xcb\x02\n" +
+	"\x04Step\x12(\n" +
+	"\x04type\x18\x01 \x01(\x0e2\x14.onelog.v1.Step.TypeR\x04type\x12\x1d\n" +
+	"\n" +
+	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x1b\n" +
+	"\tintent_id\x18\x03 \x01(\x04R\bintentId\x12\x12\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1b\n" +
+	"\thome_slot\x18\x05 \x01(\rR\bhomeSlot\x12\x1a\n" +
+	"\bpriority\x18\x06 \x01(\x06R\bpriority\"\x8f\x01\n" +
+	"\x04Type\x12\x14\n" +
+	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fTYPE_PREPARE\x10\x01\x12\x0f\n" +
+	"\vTYPE_COMMIT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"TYPE_ABORT\x10\x03\x12\r\n" +
+	"\tTYPE_LOCK\x10\x04\x12\x0f\n" +
+	"\vTYPE_UNLOCK\x10\x05\x12\x0e\n" +
+	"\n" +
+	"TYPE_QUERY\x10\x06\x12\x0e\n" +
+	"\n" +
+	"TYPE_WOUND\x10\a\"z\n" +
 	"\x0eImportPosition\x12\x1b\n" +
 	"\timport_id\x18\x01 \x01(\x06R\bimportId\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x14\n" +
@@ -3018,7 +3222,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xc7\x03\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\"\xe4\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -3035,7 +3239,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\tis_ranged\x18\v \x01(\bR\bisRanged\x125\n" +
 	"\n" +
 	"resolution\x18\f \x01(\v2\x15.onelog.v1.ResolutionR\n" +
-	"resolution\"b\n" +
+	"resolution\x12\x1b\n" +
+	"\tintent_id\x18\x0f \x01(\x04R\bintentId\"b\n" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
@@ -3183,7 +3388,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12ERROR_CODE_TIMEOUT\x10\v\x12\x1b\n" +
 	"\x17ERROR_CODE_RESULT_LIMIT\x10\f\x12\x18\n" +
-	"\x14ERROR_CODE_CANCELLED\x10\r*\x89\x06\n" +
+	"\x14ERROR_CODE_CANCELLED\x10\r*\xcf\x06\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_SHARD_LIMIT\x10\x01\x12 \n" +
@@ -3208,7 +3413,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x19REFUSAL_REASON_NOT_JOINED\x10\x10\x12%\n" +
 	"!REFUSAL_REASON_INCOMPLETE_REQUEST\x10\x11\x12$\n" +
 	" REFUSAL_REASON_CONNECTION_FAILED\x10\x12\x12 \n" +
-	"\x1cREFUSAL_REASON_CLIENT_CLOSED\x10\x132\x90\x05\n" +
+	"\x1cREFUSAL_REASON_CLIENT_CLOSED\x10\x13\x12\x1d\n" +
+	"\x19REFUSAL_REASON_KEY_LOCKED\x10\x17\x12%\n" +
+	"!REFUSAL_REASON_PARTICIPANT_FAILED\x10\x182\x90\x05\n" +
 	"\x02KV\x121\n" +
 	"\x03Get\x12\x15.onelog.v1.GetRequest\x1a\x13.onelog.v1.Response\x121\n" +
 	"\x03Put\x12\x15.onelog.v1.PutRequest\x1a\x13.onelog.v1.Response\x127\n" +
@@ -3235,8 +3442,8 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 	return file_onelog_v1_kv_proto_rawDescData
 }
 
-var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -3244,109 +3451,113 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(Outcome)(0),                 // 3: onelog.v1.Outcome
 	(ErrorCode)(0),               // 4: onelog.v1.ErrorCode
 	(RefusalReason)(0),           // 5: onelog.v1.RefusalReason
-	(*Operation)(nil),            // 6: onelog.v1.Operation
-	(*OperationList)(nil),        // 7: onelog.v1.OperationList
-	(*Imported)(nil),             // 8: onelog.v1.Imported
-	(*Session)(nil),              // 9: onelog.v1.Session
-	(*ShardTime)(nil),            // 10: onelog.v1.ShardTime
-	(*Idempotency)(nil),          // 11: onelog.v1.Idempotency
-	(*ScanRequest)(nil),          // 12: onelog.v1.ScanRequest
-	(*Request)(nil),              // 13: onelog.v1.Request
-	(*ImportPosition)(nil),       // 14: onelog.v1.ImportPosition
-	(*Error)(nil),                // 15: onelog.v1.Error
-	(*TimeEpoch)(nil),            // 16: onelog.v1.TimeEpoch
-	(*Result)(nil),               // 17: onelog.v1.Result
-	(*Response)(nil),             // 18: onelog.v1.Response
-	(*Resolution)(nil),           // 19: onelog.v1.Resolution
-	(*RequestBatch)(nil),         // 20: onelog.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 21: onelog.v1.ResponseBatch
-	(*Leadership)(nil),           // 22: onelog.v1.Leadership
-	(*GetRequest)(nil),           // 23: onelog.v1.GetRequest
-	(*PutRequest)(nil),           // 24: onelog.v1.PutRequest
-	(*DeleteRequest)(nil),        // 25: onelog.v1.DeleteRequest
-	(*IncrementRequest)(nil),     // 26: onelog.v1.IncrementRequest
-	(*CompareAndSetRequest)(nil), // 27: onelog.v1.CompareAndSetRequest
-	(*AppendRequest)(nil),        // 28: onelog.v1.AppendRequest
-	(*ResolveRequest)(nil),       // 29: onelog.v1.ResolveRequest
-	(*TransactRequest)(nil),      // 30: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 31: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 32: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 33: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 34: onelog.v1.Routing.Shard
+	(Step_Type)(0),               // 6: onelog.v1.Step.Type
+	(*Operation)(nil),            // 7: onelog.v1.Operation
+	(*OperationList)(nil),        // 8: onelog.v1.OperationList
+	(*Imported)(nil),             // 9: onelog.v1.Imported
+	(*Session)(nil),              // 10: onelog.v1.Session
+	(*ShardTime)(nil),            // 11: onelog.v1.ShardTime
+	(*Idempotency)(nil),          // 12: onelog.v1.Idempotency
+	(*ScanRequest)(nil),          // 13: onelog.v1.ScanRequest
+	(*Request)(nil),              // 14: onelog.v1.Request
+	(*Step)(nil),                 // 15: onelog.v1.Step
+	(*ImportPosition)(nil),       // 16: onelog.v1.ImportPosition
+	(*Error)(nil),                // 17: onelog.v1.Error
+	(*TimeEpoch)(nil),            // 18: onelog.v1.TimeEpoch
+	(*Result)(nil),               // 19: onelog.v1.Result
+	(*Response)(nil),             // 20: onelog.v1.Response
+	(*Resolution)(nil),           // 21: onelog.v1.Resolution
+	(*RequestBatch)(nil),         // 22: onelog.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 23: onelog.v1.ResponseBatch
+	(*Leadership)(nil),           // 24: onelog.v1.Leadership
+	(*GetRequest)(nil),           // 25: onelog.v1.GetRequest
+	(*PutRequest)(nil),           // 26: onelog.v1.PutRequest
+	(*DeleteRequest)(nil),        // 27: onelog.v1.DeleteRequest
+	(*IncrementRequest)(nil),     // 28: onelog.v1.IncrementRequest
+	(*CompareAndSetRequest)(nil), // 29: onelog.v1.CompareAndSetRequest
+	(*AppendRequest)(nil),        // 30: onelog.v1.AppendRequest
+	(*ResolveRequest)(nil),       // 31: onelog.v1.ResolveRequest
+	(*TransactRequest)(nil),      // 32: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 33: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 34: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 35: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 36: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
 	1,  // 1: onelog.v1.Operation.condition:type_name -> onelog.v1.Condition
-	8,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
-	6,  // 3: onelog.v1.OperationList.operations:type_name -> onelog.v1.Operation
+	9,  // 2: onelog.v1.Operation.imported:type_name -> onelog.v1.Imported
+	7,  // 3: onelog.v1.OperationList.operations:type_name -> onelog.v1.Operation
 	0,  // 4: onelog.v1.ScanRequest.consistency:type_name -> onelog.v1.Consistency
-	6,  // 5: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
-	12, // 6: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
-	9,  // 7: onelog.v1.Request.session:type_name -> onelog.v1.Session
-	11, // 8: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 5: onelog.v1.Request.operations:type_name -> onelog.v1.Operation
+	13, // 6: onelog.v1.Request.scan:type_name -> onelog.v1.ScanRequest
+	10, // 7: onelog.v1.Request.session:type_name -> onelog.v1.Session
+	12, // 8: onelog.v1.Request.idempotency:type_name -> onelog.v1.Idempotency
 	0,  // 9: onelog.v1.Request.consistency:type_name -> onelog.v1.Consistency
-	14, // 10: onelog.v1.Request.import_position:type_name -> onelog.v1.ImportPosition
-	4,  // 11: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
-	10, // 12: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
-	5,  // 13: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
-	16, // 14: onelog.v1.Error.time_epoch:type_name -> onelog.v1.TimeEpoch
-	3,  // 15: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
-	17, // 16: onelog.v1.Response.results:type_name -> onelog.v1.Result
-	15, // 17: onelog.v1.Response.error:type_name -> onelog.v1.Error
-	19, // 18: onelog.v1.Response.resolution:type_name -> onelog.v1.Resolution
-	3,  // 19: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
-	15, // 20: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
-	13, // 21: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	31, // 22: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
-	18, // 23: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	32, // 24: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
-	22, // 25: onelog.v1.ResponseBatch.leaders:type_name -> onelog.v1.Leadership
-	0,  // 26: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
-	1,  // 27: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
-	11, // 28: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
-	9,  // 29: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
-	1,  // 30: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
-	11, // 31: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
-	9,  // 32: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
-	11, // 33: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
-	9,  // 34: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
-	11, // 35: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
-	9,  // 36: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
-	11, // 37: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
-	9,  // 38: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
-	11, // 39: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
-	6,  // 40: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	11, // 41: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	9,  // 42: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	33, // 43: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	34, // 44: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	23, // 45: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	24, // 46: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	25, // 47: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	26, // 48: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	27, // 49: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	30, // 50: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	12, // 51: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	28, // 52: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
-	29, // 53: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
-	20, // 54: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	31, // 55: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	18, // 56: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	18, // 57: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	18, // 58: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	18, // 59: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	18, // 60: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	18, // 61: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	18, // 62: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	18, // 63: onelog.v1.KV.Append:output_type -> onelog.v1.Response
-	18, // 64: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
-	21, // 65: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	32, // 66: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	56, // [56:67] is the sub-list for method output_type
-	45, // [45:56] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	16, // 10: onelog.v1.Request.import_position:type_name -> onelog.v1.ImportPosition
+	15, // 11: onelog.v1.Request.step:type_name -> onelog.v1.Step
+	6,  // 12: onelog.v1.Step.type:type_name -> onelog.v1.Step.Type
+	4,  // 13: onelog.v1.Error.code:type_name -> onelog.v1.ErrorCode
+	11, // 14: onelog.v1.Error.shard_time:type_name -> onelog.v1.ShardTime
+	5,  // 15: onelog.v1.Error.reason:type_name -> onelog.v1.RefusalReason
+	18, // 16: onelog.v1.Error.time_epoch:type_name -> onelog.v1.TimeEpoch
+	3,  // 17: onelog.v1.Response.outcome:type_name -> onelog.v1.Outcome
+	19, // 18: onelog.v1.Response.results:type_name -> onelog.v1.Result
+	17, // 19: onelog.v1.Response.error:type_name -> onelog.v1.Error
+	21, // 20: onelog.v1.Response.resolution:type_name -> onelog.v1.Resolution
+	3,  // 21: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
+	17, // 22: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
+	14, // 23: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
+	33, // 24: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
+	20, // 25: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
+	34, // 26: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
+	24, // 27: onelog.v1.ResponseBatch.leaders:type_name -> onelog.v1.Leadership
+	0,  // 28: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
+	1,  // 29: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
+	12, // 30: onelog.v1.PutRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 31: onelog.v1.PutRequest.session:type_name -> onelog.v1.Session
+	1,  // 32: onelog.v1.DeleteRequest.condition:type_name -> onelog.v1.Condition
+	12, // 33: onelog.v1.DeleteRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 34: onelog.v1.DeleteRequest.session:type_name -> onelog.v1.Session
+	12, // 35: onelog.v1.IncrementRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 36: onelog.v1.IncrementRequest.session:type_name -> onelog.v1.Session
+	12, // 37: onelog.v1.CompareAndSetRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 38: onelog.v1.CompareAndSetRequest.session:type_name -> onelog.v1.Session
+	12, // 39: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 40: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
+	12, // 41: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
+	7,  // 42: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	12, // 43: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 44: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	35, // 45: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	36, // 46: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	25, // 47: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	26, // 48: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	27, // 49: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	28, // 50: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	29, // 51: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	32, // 52: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	13, // 53: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	30, // 54: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
+	31, // 55: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
+	22, // 56: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	33, // 57: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	20, // 58: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	20, // 59: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	20, // 60: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	20, // 61: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	20, // 62: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	20, // 63: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	20, // 64: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	20, // 65: onelog.v1.KV.Append:output_type -> onelog.v1.Response
+	20, // 66: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
+	23, // 67: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	34, // 68: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	58, // [58:69] is the sub-list for method output_type
+	47, // [47:58] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -3355,8 +3566,8 @@ func file_onelog_v1_kv_proto_init() {
 		return
 	}
 	file_onelog_v1_kv_proto_msgTypes[0].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[20].OneofWrappers = []any{}
-	file_onelog_v1_kv_proto_msgTypes[21].OneofWrappers = []any{
+	file_onelog_v1_kv_proto_msgTypes[21].OneofWrappers = []any{}
+	file_onelog_v1_kv_proto_msgTypes[22].OneofWrappers = []any{
 		(*CompareAndSetRequest_ExpectedValue)(nil),
 		(*CompareAndSetRequest_ExpectedVersion)(nil),
 	}
@@ -3365,8 +3576,8 @@ func file_onelog_v1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   29,
+			NumEnums:      7,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -261,6 +261,7 @@ type Parameters struct {
 	Min           *int64                `protobuf:"zigzag64,13,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max           *int64                `protobuf:"zigzag64,14,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	OnExpiry      []*Operation          `protobuf:"bytes,17,rep,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
+	OmitResult    bool                  `protobuf:"varint,18,opt,name=omit_result,json=omitResult,proto3" json:"omit_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *Parameters) GetOnExpiry() []*Operation {
 	return nil
 }
 
+func (x *Parameters) GetOmitResult() bool {
+	if x != nil {
+		return x.OmitResult
+	}
+	return false
+}
+
 type isParameters_KeyEncoding interface {
 	isParameters_KeyEncoding()
 }
@@ -546,7 +554,7 @@ const file_onelog_json_v1_json_proto_rawDesc = "" +
 	"\x0fcompare_and_set\x18\x05 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\rcompareAndSet\x122\n" +
 	"\x05check\x18\x06 \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x05check\x124\n" +
 	"\x06append\x18\a \x01(\v2\x1a.onelog.json.v1.ParametersH\x00R\x06appendB\x06\n" +
-	"\x04type\"\x90\x05\n" +
+	"\x04type\"\xb1\x05\n" +
 	"\n" +
 	"Parameters\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x1f\n" +
@@ -569,7 +577,9 @@ const file_onelog_json_v1_json_proto_rawDesc = "" +
 	"\x05delta\x18\f \x01(\x12H\x04R\x05delta\x88\x01\x01\x12\x15\n" +
 	"\x03min\x18\r \x01(\x12H\x05R\x03min\x88\x01\x01\x12\x15\n" +
 	"\x03max\x18\x0e \x01(\x12H\x06R\x03max\x88\x01\x01\x126\n" +
-	"\ton_expiry\x18\x11 \x03(\v2\x19.onelog.json.v1.OperationR\bonExpiryB\x0e\n" +
+	"\ton_expiry\x18\x11 \x03(\v2\x19.onelog.json.v1.OperationR\bonExpiry\x12\x1f\n" +
+	"\vomit_result\x18\x12 \x01(\bR\n" +
+	"omitResultB\x0e\n" +
 	"\fkey_encodingB\x10\n" +
 	"\x0evalue_encodingB\n" +
 	"\n" +

@@ -132,6 +132,7 @@ func (m *Parameters) CloneVT() *Parameters {
 	r := new(Parameters)
 	r.IfAbsent = m.IfAbsent
 	r.IfPresent = m.IfPresent
+	r.OmitResult = m.OmitResult
 	if m.KeyEncoding != nil {
 		r.KeyEncoding = m.KeyEncoding.(interface {
 			CloneVT() isParameters_KeyEncoding
@@ -596,6 +597,9 @@ func (this *Parameters) EqualVT(that *Parameters) bool {
 			}
 		}
 	}
+	if this.OmitResult != that.OmitResult {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1053,6 +1057,18 @@ func (m *Parameters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.OmitResult {
+		i--
+		if m.OmitResult {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.OnExpiry) > 0 {
 		for iNdEx := len(m.OnExpiry) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OnExpiry[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1402,6 +1418,9 @@ func (m *Parameters) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OmitResult {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2430,6 +2449,26 @@ func (m *Parameters) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3393,6 +3432,26 @@ func (m *Parameters) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
