@@ -33,7 +33,7 @@ type Client struct {
 	group        sync.WaitGroup
 }
 
-// Stats counts a client's retries, refusals for overload, leader probes, pings,
+// Stats counts a client's retries, refusals for overload, searches for a leader, pings,
 // messages and connections.
 type Stats = router.Stats
 
@@ -108,8 +108,7 @@ func (c *Client) Do(ctx context.Context, message *onelogv1.Request) *onelogv1.Re
 // done is called exactly once and must not block. It may call Submit. It runs
 // before Submit returns if the request is invalid, ctx has ended or the client
 // is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms, or
-// about 400 ms behind many older requests of the same shard, and up to 8 times
-// later while most requests are slow or the process is short of CPU.
+// about 400 ms behind many older requests of the same shard.
 func (c *Client) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
 	if request.IsRanged(message.GetScan()) {
 		c.router.Submit(ctx, message, func(response *onelogv1.Response) { done(request.RequireRange(response)) })

@@ -8,12 +8,12 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/wakeup"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
 	// Routing and cluster time are refreshed when they seem stale, and at least every
-	// maxRefreshInterval. A refresh opens connections, so the pause after it doubles
-	// while they keep seeming stale but have not changed.
+	// maxRefreshInterval. The pause after a refresh doubles while they keep seeming stale but have not changed.
 	minRefreshPause    = 500 * time.Millisecond
 	maxRefreshPause    = 8 * time.Second
 	maxRefreshInterval = time.Minute
@@ -33,10 +33,8 @@ func (c *Client) refreshRouting(ctx context.Context) {
 			return
 		}
 		isRepeat := time.Since(waitStart) < pause
-		addresses := append(c.router.GetAddresses(), c.endpoints...)
-		slices.Sort(addresses)
 		// After a failure the current routing stays, and requests report errors.
-		routing, err := c.finder.FetchRouting(ctx, slices.Compact(addresses), c.router.GetRoutingVersion())
+		routing, err := c.fetchRouting(ctx, isRepeat && pause > minRefreshPause)
 		if err == nil {
 			c.router.SetRouting(routing)
 		}
@@ -47,4 +45,16 @@ func (c *Client) refreshRouting(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// fetchRouting uses an open connection, unless isSuspect: its node may be cut off from the cluster.
+func (c *Client) fetchRouting(ctx context.Context, isSuspect bool) (*onelogv1.Routing, error) {
+	if !isSuspect {
+		if routing := c.router.FetchRouting(ctx); routing != nil {
+			return routing, nil
+		}
+	}
+	addresses := append(c.router.GetAddresses(), c.endpoints...)
+	slices.Sort(addresses)
+	return c.finder.FetchRouting(ctx, slices.Compact(addresses), c.router.GetRoutingVersion())
 }

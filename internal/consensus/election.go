@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -83,12 +84,10 @@ func (g *Group) getPriority(replicaID uint64, nodeID uint32) uint64 {
 	if nodeID == g.preferredNodeID {
 		return 0
 	}
-	key := uint64(g.shard)<<32 | replicaID
 	if g.isConcentrated {
-		key = uint64(g.preferredNodeID)<<32 | uint64(nodeID)
+		return leaders.GetSuccessorRank(g.preferredNodeID, uint64(nodeID))
 	}
-	mixed := key * 0x9E3779B97F4A7C15
-	return (mixed^mixed>>32)*0x9E3779B97F4A7C15 | 1
+	return leaders.GetSuccessorRank(g.shard, replicaID)
 }
 
 func (g *Group) startCampaign() {

@@ -27,12 +27,15 @@ const (
 	// callOverhead estimates the memory of a call apart from its encoded request.
 	callOverhead = 512
 
+	// never is the retryAt of a call that gets no further attempt.
+	never = time.Duration(math.MaxInt64)
+
 	immediateRetryCount   = 2
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 80 * time.Millisecond
 	maxOverloadRetryCount = 5
 	// maxRenewalDelayCount bounds the wait for the responses to withdrawn attempts.
-	maxRenewalDelayCount = uint8(silenceTimeout / maxRetryDelay)
+	maxRenewalDelayCount = uint8(2 * time.Second / maxRetryDelay)
 	// throttledWriteInterval separates the writes that find out whether a shard is still throttled.
 	throttledWriteInterval = 200 * time.Millisecond
 
@@ -93,7 +96,6 @@ type call struct {
 	// withdrawnCount is 0 unless isUnknown is set only because that many withdrawn attempts have no response yet.
 	withdrawnCount int32
 
-	slot                                  uint16
 	slowShift, renewalDelayCount          uint8
 	isRead, acceptsFollower, refusesRelay bool
 	// hasSession is false for a forwarded request, whose session is already bound to a name.
@@ -105,8 +107,6 @@ type call struct {
 	isFinished bool
 	// isHeld is set while the call is beyond the shard's window.
 	isHeld bool
-	// isProbe marks a leader query, which is in no list and is never retried.
-	isProbe, followsHint bool
 }
 
 // attempt is one transmission of a call. It is stale once the call withdraws it.
@@ -118,6 +118,8 @@ type attempt struct {
 	// id is the request ID on the stream.
 	id               uint64
 	allowsForwarding bool
+	// isSearch marks an attempt that looks for the leader, and followsHint one that goes where the previous one was told.
+	isSearch, followsHint bool
 	// largeSize is 0 for a request below minLargeSize.
 	largeSize int32
 }
@@ -125,8 +127,8 @@ type attempt struct {
 func (a attempt) markSent() bool  { return a.call.state.CompareAndSwap(2*a.number, 2*a.number+1) }
 func (a attempt) isCurrent() bool { return a.call.state.Load()/2 == a.number }
 
-func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, slot uint16, done func(*onelogv1.Response), now time.Duration) *call {
-	c := &call{ctx: ctx, done: done, callerID: message.Id, slot: slot, startedAt: now, priorAgeMs: message.CallAgeMs, isRead: request.IsRead(message)}
+func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response), now time.Duration) *call {
+	c := &call{ctx: ctx, done: done, callerID: message.Id, startedAt: now, priorAgeMs: message.CallAgeMs, isRead: request.IsRead(message)}
 	c.acceptsFollower = request.GetConsistency(message) != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	c.isRepeatable = c.isRead || request.HasIdentity(message)
 	if deadline, ok := ctx.Deadline(); ok {

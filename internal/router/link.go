@@ -19,27 +19,25 @@ import (
 )
 
 const (
-	// A node that has sent nothing for pingDelay while it owes a response is
-	// pinged. If it sends nothing for pingTimeout more, it is unusable.
-	pingDelay   = 100 * time.Millisecond
-	pingTimeout = 140 * time.Millisecond
+	// A node that has sent nothing for pingDelay while a call depends on it is pinged. If it sends
+	// nothing for pingTimeout more, it is late, and after unusableTimeout it is unusable.
+	pingDelay       = 140 * time.Millisecond
+	pingTimeout     = 120 * time.Millisecond
+	unusableTimeout = time.Second - pingDelay
 	// silenceTimeout later, its connection is replaced. After a partition, TCP's
 	// retransmission backoff would keep it silent for about as long again.
-	silenceTimeout = 2 * time.Second
+	silenceTimeout = 1500 * time.Millisecond
 	// reconnectDelay separates a stream's failure from the next stream. While the node
 	// does not answer, the delay grows to maxReconnectDelay.
 	reconnectDelay, maxReconnectDelay = 100 * time.Millisecond, 800 * time.Millisecond
 	// descriptorDelay follows a dial that failed at the process's limit of open files.
 	descriptorDelay = 2 * time.Second
-	// maxNewLinkCount exceeds the replicas that a shard can lose.
-	maxNewLinkCount = 3
 	// connectTimeout lasts until the node's first message, and between the messages of a draining stream.
 	connectTimeout = 3 * time.Second
 )
 
-// link is the stream to one node. It connects on first use, and reconnects
-// while calls or probes need it. An unusable link gets no new attempts, which bounds its
-// queue. It becomes usable again with the next message from the node.
+// link is the stream to one node. It connects on first use, and reconnects while calls need it. An unusable link
+// gets no new attempts, which bounds its queue. It becomes usable again with the next message from the node.
 type link struct {
 	router  *Router
 	nodeID  uint32
@@ -47,15 +45,12 @@ type link struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	// unusableSince is 0 while the link is usable. pingedAt is 0 unless a ping
-	// is outstanding.
-	unusableSince, receivedAt, pingedAt atomic.Int64
+	// unusableSince is 0 while the link is usable.
+	unusableSince, receivedAt atomic.Int64
+	// pingedAt is 0, or the Router.sweptTime of the outstanding ping.
+	pingedAt atomic.Int64
 	// progressAt is when a part of an incomplete frame last arrived.
 	progressAt atomic.Int64
-	// probedAt and disputedUntil concern the shards that the node is believed to lead.
-	probedAt, disputedUntil atomic.Int64
-	// successor is the latest leader that one of those shards has found while the link was unusable.
-	successor atomic.Pointer[link]
 	// clockSteps counts the steps of clockStep in the times that batches carry.
 	clockSteps atomic.Uint64
 	// A reconnection waits for connectionRequest. backoffSkip ends the delay before it.
@@ -63,8 +58,7 @@ type link struct {
 	failure                        atomic.Pointer[error]
 
 	startOnce sync.Once
-	// isStarted is set by startLink, and isNew until the node's first message or the first failure.
-	isStarted, isNew atomic.Bool
+	isStarted atomic.Bool
 	// mutex is on every caller's path, so no loop runs under it.
 	mutex sync.Mutex
 	// trigger is nil until the link has started.
@@ -73,6 +67,8 @@ type link struct {
 	window     largeWindow
 	needsPing  bool
 	isDraining bool
+	// routingAnswer is nil unless the next ping asks for the routing.
+	routingAnswer chan *onelogv1.Routing
 	// dropConnection ends the current connection. It is nil until the first dial.
 	dropConnection context.CancelFunc
 
@@ -91,6 +87,17 @@ func newLink(router *Router, nodeID uint32, address string) *link {
 // isUsable is false for a nil link.
 func (l *link) isUsable() bool {
 	return l != nil && l.unusableSince.Load() == 0
+}
+
+// isResponsive reports whether the link is usable and not late.
+func (l *link) isResponsive() bool { return l.isUsable() && l.getPingAge() < pingTimeout }
+
+// getPingAge returns 0 without an outstanding ping.
+func (l *link) getPingAge() time.Duration {
+	if pingedAt := l.pingedAt.Load(); pingedAt != 0 {
+		return time.Duration(l.router.sweptTime.Load() - pingedAt)
+	}
+	return 0
 }
 
 // isTransferring reports whether a large response is arriving, which another attempt would only compete with.
@@ -126,17 +133,8 @@ func (l *link) startLink() {
 	l.startOnce.Do(func() {
 		l.trigger = rpc.NewBatchTrigger()
 		l.isStarted.Store(true)
-		l.isNew.Store(true)
-		l.router.newLinkCount.Add(1)
-		l.router.startedLinkCount.Add(1)
 		l.router.group.Go(l.runStreams)
 	})
-}
-
-func (l *link) endFirstDial() {
-	if l.isNew.Swap(false) {
-		l.router.newLinkCount.Add(-1)
-	}
 }
 
 // enqueueAttempt queues an attempt on a started link.
@@ -150,20 +148,22 @@ func (l *link) enqueueAttempt(a attempt) {
 	}
 }
 
-// checkLiveness is called while the started link owes a response.
+// checkLiveness is called while a call waits for the started link. It does nothing for a nil link.
 func (l *link) checkLiveness(now time.Duration) {
-	timeout := l.router.saturation.scaleTimeout(pingTimeout, now)
-	if pingedAt := time.Duration(l.pingedAt.Load()); pingedAt != 0 && now-pingedAt < timeout ||
-		!l.isUsable() || now-time.Duration(l.receivedAt.Load()) < l.router.saturation.getPingDelay() {
+	if !l.isUsable() || now-time.Duration(l.receivedAt.Load()) < pingDelay {
+		return
+	}
+	pingedAt := l.pingedAt.Load()
+	if pingedAt != 0 && l.getPingAge() < unusableTimeout {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.pingedAt.CompareAndSwap(0, int64(now)) {
+	if l.pingedAt.CompareAndSwap(0, l.router.sweptTime.Load()) {
 		l.needsPing = true
 		l.router.pingCount.Add(1)
 		l.trigger.Fire()
-	} else if pingedAt := l.pingedAt.Load(); now-time.Duration(pingedAt) >= timeout {
+	} else if l.pingedAt.Load() == pingedAt {
 		l.markUnusable(now)
 		drop := l.dropConnection
 		time.AfterFunc(silenceTimeout, func() {
@@ -174,29 +174,13 @@ func (l *link) checkLiveness(now time.Duration) {
 	}
 }
 
-// acceptsProbe is false while an earlier probe or ping is overdue, so a silent
-// or saturated node gets one burst of probes per round trip.
-func (l *link) acceptsProbe(now time.Duration) bool {
-	if !l.isStarted.Load() {
-		// If most first dials are pending, the client or its network is slow, and more dials would add to that.
-		newCount := l.router.newLinkCount.Load()
-		return (newCount < maxNewLinkCount || 2*newCount <= l.router.startedLinkCount.Load()) && !l.router.lacksDescriptors(now)
-	}
-	pingedAt := time.Duration(l.pingedAt.Load())
-	if pingedAt == 0 {
-		return true
-	}
-	l.checkLiveness(now)
-	return now-pingedAt < sweepInterval/2
-}
-
 // skipReconnectBackoff runs when a peer reports the node as leader.
 func (l *link) skipReconnectBackoff() {
 	wakeup.Signal(l.backoffSkip)
 	l.requestConnection()
 }
 
-// requestConnection runs when a call or a probe would have used the link. It does nothing for a nil link.
+// requestConnection runs when a call would have used the link. It does nothing for a nil link.
 func (l *link) requestConnection() {
 	if l != nil {
 		wakeup.Signal(l.connectionRequest)
@@ -233,13 +217,11 @@ func (l *link) runStreams() {
 // failAttempts returns all attempts to their shards after the stream has ended.
 func (l *link) failAttempts(err error) {
 	now := l.router.getNow()
-	l.endFirstDial()
 	l.failure.Store(&err)
 	l.markUnusable(now)
 	if errors.Is(err, syscall.EMFILE) {
 		l.router.lacksDescriptorsUntil.Store(int64(now + descriptorDelay))
 	}
-	l.disputeLeadership(now)
 	l.mutex.Lock()
 	attempts := slices.Concat(l.queue, l.window.waiting.Drain())
 	l.queue, l.window, l.isDraining = nil, largeWindow{}, false

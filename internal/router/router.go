@@ -2,13 +2,9 @@
 // node, and retries them when that is safe. The public client and the server's
 // forwarding both use it.
 //
-// A request has at most one current attempt. A slow or silent node does not by
-// itself cause another one, because under saturation that would multiply the
-// load. Instead the router sends one probe per shard to other replicas, and
-// moves the shard's requests only when another node proves to be the leader,
-// or, while theirs is unusable, a replica names one or another shard has found one.
-// While a shard has no known leader, its requests wait here. A client's router also
-// subscribes to the leaders that nodes push, which usually arrive before a probe is due.
+// It implements docs/reference/framed-protocol.md. A request has at most one current attempt. A slow or silent node does
+// not by itself cause another one, because under saturation that would multiply the load. Nodes push their leaders
+// (see route), and tell the router which share of its requests to shed (see shedder).
 //
 // Lock order: shard.mutex, then link.mutex or Router.mutex. No callback runs
 // and no I/O happens under a lock.
@@ -43,8 +39,6 @@ type Config struct {
 	// AllowsForwarding asks nodes to forward every request instead of naming the
 	// leader. It costs a hop, so only the benchmark of forwarding sets it.
 	AllowsForwarding bool
-	// IgnoresOverload turns off the limit of lasting overload, for requests that another node has already admitted.
-	IgnoresOverload bool
 	// MaxOutstandingBytes bounds the memory of unanswered requests: see shard.isFull.
 	// 0 means DefaultMaxOutstandingBytes.
 	MaxOutstandingBytes int64
@@ -59,7 +53,7 @@ type Stats struct {
 	// OverloadCount counts refusals for overload, retried or not, by a node or
 	// by the bounds on outstanding requests.
 	OverloadCount uint64
-	// ProbeCount counts queries for a shard's leader.
+	// ProbeCount counts the attempts that searched for a shard's leader.
 	ProbeCount uint64
 	// BatchCount counts the messages sent.
 	BatchCount uint64
@@ -91,19 +85,19 @@ type Router struct {
 	activeShards []*shard
 	sweepTimer   *time.Timer
 	// sweepDueAt is 0 unless a sweep is scheduled.
-	sweepDueAt, sweepDelay time.Duration
+	sweepDueAt time.Duration
+	// sweptTime advances with each sweep, by at most maxSweptStep, and is never 0. Silence is measured in it, because
+	// a process that is paused or short of CPU may have unread answers.
+	sweptTime atomic.Int64
 	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
 	hasConfirmedTime atomic.Bool
 
-	outstandingBytes atomic.Int64
-	fullMessage      string
-	retryBudget      retryBudget
-	saturation       saturationDetector
-	// newLinkCount counts the links whose first dial is pending.
-	newLinkCount, startedLinkCount atomic.Int64
-	lacksDescriptorsUntil          atomic.Int64
+	outstandingBytes      atomic.Int64
+	fullMessage           string
+	retryBudget           retryBudget
+	lacksDescriptorsUntil atomic.Int64
 
-	retryCount, overloadCount, probeCount, batchCount, pingCount, connectionCount atomic.Uint64
+	retryCount, overloadCount, searchCount, batchCount, pingCount, connectionCount atomic.Uint64
 }
 
 // New returns a router for the cluster that routing describes, which must have
@@ -121,11 +115,11 @@ func New(config Config, routing *onelogv1.Routing) *Router {
 		startTime:   time.Now(),
 		shards:      make([]atomic.Pointer[shard], len(routing.Shards)),
 		sweepTimer:  time.NewTimer(0),
-		sweepDelay:  sweepInterval,
 		fullMessage: fmt.Sprintf("unanswered requests exceed the limit of %d bytes", config.MaxOutstandingBytes),
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.retryBudget.credit.Store(initialRetryCredit)
+	r.sweptTime.Store(1)
 	r.table.Store(new(table))
 	r.SetRouting(routing)
 	r.group.Go(r.runSweeps)
@@ -156,7 +150,7 @@ func (r *Router) GetStats() Stats {
 	return Stats{
 		RetryCount:      r.retryCount.Load(),
 		OverloadCount:   r.overloadCount.Load(),
-		ProbeCount:      r.probeCount.Load(),
+		ProbeCount:      r.searchCount.Load(),
 		BatchCount:      r.batchCount.Load(),
 		PingCount:       r.pingCount.Load(),
 		ConnectionCount: r.connectionCount.Load(),
@@ -190,9 +184,9 @@ func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done 
 	slot, failure := request.ValidateContent(message)
 	if failure == nil {
 		s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards))))
-		if failure = s.admitCall(slot, request.IsRead(message)); failure == nil {
+		if failure = s.admitCall(request.IsRead(message)); failure == nil {
 			now := r.getNow()
-			c := r.newCall(ctx, message, slot, done, now)
+			c := r.newCall(ctx, message, done, now)
 			if failure = s.addCall(c, now); failure == nil {
 				return c
 			}
@@ -207,11 +201,11 @@ func (r *Router) getShard(id uint32) *shard {
 	if s := pointer.Load(); s != nil {
 		return s
 	}
-	s := &shard{router: r, id: id, nextSequence: 1, probeCursor: id}
+	s := &shard{router: r, id: id, nextSequence: 1}
 	if table := r.table.Load(); len(table.getReplicas(id)) > 0 {
 		s.leader = table.links[table.getReplicas(id)[0]]
-		s.readLimiter.setLastLink(s.leader)
-		s.writeLimiter.setLastLink(s.leader)
+		s.lastReadLink.Store(s.leader)
+		s.lastWriteLink.Store(s.leader)
 	}
 	pointer.CompareAndSwap(nil, s)
 	return pointer.Load()

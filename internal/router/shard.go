@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,17 +24,14 @@ type shard struct {
 	router           *Router
 	id               uint32
 	outstandingBytes atomic.Int64
-
-	readLimiter, writeLimiter callLimiter
+	// These are nil, or have the latest attempt. New calls are shed at the ratio of its node.
+	lastReadLink, lastWriteLink atomic.Pointer[link]
 
 	mutex sync.Mutex
 	// The calls are in order of submission, and therefore of sequence number.
 	head, tail *call
 	// sweepCursor is the call at which the next sweep continues, or nil.
 	sweepCursor *call
-	// replayCursor is the oldest call that adoptLeader has delayed and no sweep has sent, or nil. It delayed none that started after replayStartedAt.
-	replayCursor    *call
-	replayStartedAt time.Duration
 	// heldHead and the heldCount-1 calls after it wait for room in the window.
 	heldHead     *call
 	heldCount    int
@@ -48,27 +44,11 @@ type shard struct {
 	// isActive is set while the shard is in Router.activeShards or being swept.
 	isActive bool
 
-	// leader is nil while unknown.
-	leader *link
-	// pushedLeader has won pushedTerm, the highest that a node has pushed. standby is nil or the last choice of keepStandby.
-	pushedTerm            uint64
-	pushedLeader, standby *link
-	// relay forwards to a leader that is unreachable from here, until relayUntil.
-	relay      *link
-	relayUntil time.Duration
+	route
 
 	// throttledRefusal is nil unless the leader is throttled. It then gets one write at nextWriteAt, and the others wait here.
 	throttledRefusal *onelogv1.Response
 	nextWriteAt      time.Duration
-
-	// probeDueAt is the last time that a probe was due, even if another shard sent it.
-	probeDueAt time.Duration
-	// probeLatency is the lower latency of the last two probes.
-	probedAt, probeLatency, lastProbeLatency time.Duration
-	// probeCursor starts at the shard ID, so that the probes of a node's shards ask different replicas.
-	probeCursor uint32
-	// guessedFailureAt is the link.unusableSince for which guessSuccessor has last returned a link.
-	guessedFailureAt int64
 }
 
 // addCall registers and dispatches a new call.
@@ -100,11 +80,8 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 	s.appendExpiry(c)
 	if !s.isActive {
 		s.isActive = true
-		s.readLimiter.startWindow(now)
-		s.writeLimiter.startWindow(now)
 		r.activateShard(s, now)
 	}
-	s.getLimiter(c.isRead).recordCall(c)
 	target, first := s.startAttempt(c, now)
 	s.mutex.Unlock()
 	// All callers of a hot shard share its mutex, and enqueue can wake a thread.
@@ -152,35 +129,36 @@ func (s *shard) dispatchCall(c *call, now time.Duration) {
 	}
 }
 
+func (s *shard) newAttempt(c *call) attempt {
+	a := attempt{call: c, number: c.state.Load() / 2, encoded: c.encoded, allowsForwarding: s.router.config.AllowsForwarding}
+	if len(c.encoded) >= minLargeSize {
+		a.largeSize = int32(len(c.encoded))
+	}
+	return a
+}
+
 // startAttempt returns a nil link, or the one on which the caller must enqueue the attempt.
 func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	if now < c.retryAt || c.isHeld {
 		return nil, attempt{}
 	}
-	next := attempt{call: c, number: c.state.Load() / 2, encoded: c.encoded, allowsForwarding: s.router.config.AllowsForwarding}
-	if len(c.encoded) >= minLargeSize {
-		next.largeSize = int32(len(c.encoded))
-	}
-	hasRelay := s.relay.isUsable() && now < s.relayUntil && !c.refusesRelay
+	next := s.newAttempt(c)
+	hasRelay := s.relay.isUsable() && !c.refusesRelay
 	if c.acceptsFollower {
 		c.link = s.selectReplica(c, hasRelay, now)
-	}
-	if !s.leader.isUsable() {
-		s.leader.requestConnection()
-		// A sweep moves a backlog, because that needs pacing.
-		if s.callCount == 1 {
-			s.leader = cmp.Or(s.guessSuccessor(), s.leader)
-		}
 	}
 	switch {
 	case c.link != nil:
 	case s.leader.isUsable():
 		c.link = s.leader
 	case hasRelay:
+		s.leader.requestConnection()
 		c.link, next.allowsForwarding = s.relay, true
 	default:
-		s.probeReplicas(now, true)
-		return nil, attempt{}
+		s.leader.requestConnection()
+		if c.link, next.isSearch = s.takeSearchTurn(c, now), true; c.link == nil {
+			return nil, attempt{}
+		}
 	}
 	if s.throttledRefusal != nil && !c.isRead {
 		if now < s.nextWriteAt {
@@ -190,7 +168,9 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 		s.nextWriteAt = now + throttledWriteInterval
 	}
 	c.dispatchedAt = now
-	s.getLimiter(c.isRead).setLastLink(c.link)
+	if last := s.getLastLink(c.isRead); last.Load() != c.link {
+		last.Store(c.link)
+	}
 	c.link.startLink()
 	return c.link, next
 }
@@ -200,14 +180,12 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 func (s *shard) selectReplica(c *call, hasRelay bool, now time.Duration) *link {
 	slowLink := c.slowLink
 	if c.slowLink = nil; c.failureCount%2 == 1 {
-		if !s.leader.isUsable() && !hasRelay {
-			s.probeReplicas(now, true)
-		} else if slowLink == nil || slowLink != s.leader {
+		if s.leader.isUsable() && slowLink != s.leader || !s.leader.isUsable() && (hasRelay || now >= s.readSearchAt) {
 			return nil
 		}
 	}
 	table := s.router.table.Load()
-	return table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), func(l *link) bool { return l != slowLink })
+	return table.findUsableLink(table.getReplicas(s.id), rand.Uint32(), func(l *link) bool { return l != slowLink && l.isResponsive() })
 }
 
 // handleResponses processes the end of attempts, and overwrites their responses. A nil one means that the stream failed.
@@ -228,12 +206,8 @@ func (s *shard) handleResponses(attempts []attempt, source *link, responses []*o
 // endAttempt returns the result of the call if that has finished, and otherwise nil.
 func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response, now time.Duration) *onelogv1.Response {
 	c := a.call
-	// A result that comes after its call has timed out still shows the shard's speed.
-	if response != nil && !c.isProbe && !request.IsTransient(response) {
-		s.getLimiter(c.isRead).RecordResult((now - c.startedAt).Milliseconds())
-		if s.throttledRefusal != nil && !c.isRead {
-			s.throttledRefusal = nil
-		}
+	if s.throttledRefusal != nil && !c.isRead && response != nil && !request.IsTransient(response) {
+		s.throttledRefusal = nil
 	}
 	switch {
 	case s.router.isClosed.Load():
@@ -245,8 +219,6 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 			s.finishCall(c, response)
 			return response
 		}
-	case c.isProbe:
-		s.handleProbeResponse(c, source, response, now)
 	default:
 		if response == nil {
 			c.withdrawUnanswered()
@@ -255,10 +227,15 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 		} else {
 			c.withdrawAttempt()
 		}
+		var result *onelogv1.Response
 		if !s.retryCall(a, source, response, now) {
 			s.finishCall(c, response)
-			return response
+			result = response
 		}
+		if a.isSearch && !c.acceptsFollower && !s.leader.isUsable() {
+			s.confirmLeader(source, response, now)
+		}
+		return result
 	}
 	return nil
 }
@@ -280,10 +257,11 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	if c.isUnknown && !c.isRepeatable {
 		return false
 	}
+	var hinted *link
 	switch {
 	case c.deadline != 0 && now >= c.deadline:
 		// Another attempt would be in vain, and a sweep ends the call.
-		c.response, c.retryAt = response, math.MaxInt64
+		c.response, c.retryAt = response, never
 		return true
 	case response.Error.Reason == request.ReasonAbandoned && c.deadline != 0:
 		// The node overestimates the delay, because this machine's clock stood still while it was suspended.
@@ -292,7 +270,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	case response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		isLasting := s.getLimiter(c.isRead).GetLimit() != 0 || source.getShedder(c.isRead).permille.Load() != 0
+		isLasting := source.getShedder(c.isRead).permille.Load() != 0
 		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || isLasting || !r.retryBudget.takeRetry()) {
 			return false
 		}
@@ -304,34 +282,28 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	default:
 		// A failed read concerns only this call's keys.
 		if response.Error.Reason != request.ReasonReadFailed {
-			s.handleRefusal(a, source, response.Error.LeaderNodeId)
+			hinted = s.handleRefusal(a, source, response.Error.LeaderNodeId, now)
 		}
-		if c.failureCount >= immediateRetryCount {
+		// The search has a backoff of its own.
+		if c.failureCount >= immediateRetryCount && (!a.isSearch || c.acceptsFollower) {
 			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
 		}
 		c.failureCount++
 	}
 	c.response = response
 	r.retryCount.Add(1)
-	s.dispatchCall(c, now)
+	switch {
+	case c.link != nil:
+		// handleRefusal has sent it through a relay.
+	case hinted != nil:
+		next := s.newAttempt(c)
+		c.link, c.dispatchedAt, next.isSearch, next.followsHint = hinted, now, true, true
+		hinted.startLink()
+		hinted.enqueueAttempt(next)
+	default:
+		s.dispatchCall(c, now)
+	}
 	return true
-}
-
-// handleRefusal updates the shard's leader after source could not serve a call.
-// A hint is followed unverified only for a call's first failures, so that two
-// nodes that name each other cause probes instead of a loop.
-func (s *shard) handleRefusal(a attempt, source *link, hint uint32) {
-	if s.relay == source && a.allowsForwarding {
-		s.relay = nil
-	}
-	// A node that forwards every request stays the target, whichever node leads.
-	if s.leader != source || s.router.config.AllowsForwarding {
-		return
-	}
-	s.leader = nil
-	if hint != 0 && hint != source.nodeID && a.call.failureCount < immediateRetryCount {
-		s.leader = s.router.findLink(hint)
-	}
 }
 
 // finishCall removes a call that has no current attempt, and sets its response.
@@ -349,11 +321,7 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	if s.sweepCursor == c {
 		s.sweepCursor = c.next
 	}
-	if s.replayCursor == c {
-		s.replayCursor = c.next
-	}
 	s.callCount--
-	s.getLimiter(c.isRead).callCount.Add(-1)
 	s.advanceWindow(c)
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.addOutstandingBytes(-c.getCost())

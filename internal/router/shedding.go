@@ -83,8 +83,23 @@ func (l *link) appendShedCounts(buffer []byte) []byte {
 	return buffer
 }
 
-func (l *callLimiter) setLastLink(target *link) {
-	if l.lastLink.Load() != target {
-		l.lastLink.Store(target)
+func (s *shard) getLastLink(isRead bool) *atomic.Pointer[link] {
+	if isRead {
+		return &s.lastReadLink
 	}
+	return &s.lastWriteLink
+}
+
+// admitCall returns the refusal of a new call, or nil. It takes no lock: a flood of refusals would keep responses from it.
+func (s *shard) admitCall(isRead bool) (failure *onelogv1.Error) {
+	switch {
+	case s.isFull():
+		failure = request.NewRefusalError(request.ReasonClientMemory, s.router.fullMessage)
+	case s.getLastLink(isRead).Load().shedCall(isRead):
+		failure = newShedError()
+	default:
+		return nil
+	}
+	s.router.overloadCount.Add(1)
+	return failure
 }

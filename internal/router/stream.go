@@ -54,7 +54,7 @@ func (l *link) runStream() error {
 		// The first batch must name the node before the link is usable.
 		if !isFirst {
 			l.progressAt.Store(int64(l.router.getNow()))
-			l.receiveBatch(new(onelogv1.ResponseBatch), nil, false)
+			l.receiveBatch(new(onelogv1.ResponseBatch), nil)
 		}
 		if isDraining {
 			connectTimer.Reset(connectTimeout)
@@ -80,11 +80,10 @@ func (l *link) runStream() error {
 			return fmt.Errorf("the address leads to node %d", batch.NodeId)
 		}
 		l.adoptShedding(batch)
-		answered = l.receiveBatch(batch, answered[:0], isFirst)
+		answered = l.receiveBatch(batch, answered[:0])
 		l.adoptPushedLeaders(batch.Leaders)
 		if isFirst {
 			connectTimer.Stop()
-			l.endFirstDial()
 			sender.Go(func() { l.sendBatches(ctx, stream, certificateName.Load()) })
 		}
 		// A draining stream carries no ping, so only this timer ends its silence.
@@ -95,19 +94,19 @@ func (l *link) runStream() error {
 }
 
 // receiveBatch passes responses to their shards. answered is a reusable buffer.
-func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, isFirst bool) []attempt {
+func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) []attempt {
 	now := l.router.getNow()
 	answered = l.inFlight.takeAnswered(batch.Responses, answered)
 
 	l.mutex.Lock()
 	l.receivedAt.Store(int64(now))
-	// The first message after a failure says nothing about saturation.
-	if pingedAt := l.pingedAt.Swap(0); pingedAt != 0 && (!isFirst || l.failure.Load() == nil) {
-		l.router.saturation.recordPing(l.nodeID, now-time.Duration(pingedAt), now)
+	l.pingedAt.Store(0)
+	if batch.Routing != nil && l.routingAnswer != nil {
+		l.routingAnswer <- batch.Routing
+		l.routingAnswer = nil
 	}
 	wasUsable := l.isUsable()
 	if batch.Draining {
-		l.disputedUntil.Store(int64(now + disputeDuration))
 		l.isDraining = true
 		l.markUnusable(now)
 		l.trigger.Fire()
@@ -121,19 +120,13 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt, i
 		l.trigger.Fire()
 	}
 	if !wasUsable && l.isUsable() {
-		l.successor.Store(nil)
 		l.router.requestSweep(now)
 	}
 
 	successCount := 0
 	for index, a := range answered {
-		if a.call == nil {
-			continue
-		}
-		if batch.Responses[index].Error == nil {
-			if successCount++; successCount == 1 && a.number == 0 && !a.call.isProbe {
-				l.router.saturation.latency.addSample(now-a.call.startedAt, normalLatency)
-			}
+		if a.call != nil && batch.Responses[index].Error == nil {
+			successCount++
 		}
 	}
 	l.deliverResponses(answered, batch.Responses, now)
@@ -166,7 +159,7 @@ func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream, certif
 			return
 		}
 		l.mutex.Lock()
-		needsPing, isDraining := l.needsPing, l.isDraining
+		needsPing, needsRouting, isDraining := l.needsPing, l.routingAnswer != nil, l.isDraining
 		l.needsPing = false
 		if !isDraining {
 			attempts, l.queue = l.queue, attempts[:0]
@@ -179,7 +172,7 @@ func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream, certif
 		}
 		var err error
 		if needsPing {
-			err = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
+			err = stream.SendFrame(l.router.encodePing(needsRouting))
 		}
 		bindSessions(attempts, certificateName)
 		remaining, withdrawnSize := attempts, sumLargeSizes(attempts)
@@ -255,6 +248,21 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 		buffer = append(append(buffer, a.encoded...), suffix...)
 	}
 	return buffer
+}
+
+// appendSubscription adds the request for pushed leaders to a stream's first ping. An older node ignores it.
+func (r *Router) appendSubscription(ping []byte) []byte {
+	return appendVarintField(ping, rpc.BatchSubscribeField, protowire.EncodeBool(!r.config.AllowsForwarding))
+}
+
+func (r *Router) encodePing(needsRouting bool) []byte {
+	frame := make([]byte, rpc.FrameHeaderSize)
+	if !needsRouting {
+		return frame
+	}
+	// Marshaling of this message cannot fail.
+	ping, _ := (&onelogv1.RequestBatch{GetRouting: &onelogv1.GetRoutingRequest{KnownVersion: r.GetRoutingVersion()}}).MarshalVT()
+	return append(frame, ping...)
 }
 
 func (l *link) appendSentAt(buffer []byte, now time.Duration) []byte {

@@ -34,7 +34,7 @@ func TestEncodeBatch_SendsTheRequestOfItsAttemptDuringARenewal(t *testing.T) {
 			return batch.Requests[0].Session
 		}
 		message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Increment}}}
-		c := r.newCall(t.Context(), message, 0, func(*onelogv1.Response) {}, r.getNow())
+		c := r.newCall(t.Context(), message, func(*onelogv1.Response) {}, r.getNow())
 		require.Nil(t, s.addCall(c, r.getNow()))
 		withdrawn := takeAttempts()
 		s.mutex.Lock()

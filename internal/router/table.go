@@ -1,6 +1,10 @@
 package router
 
 import (
+	"context"
+	"math/rand/v2"
+	"time"
+
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -13,7 +17,7 @@ type table struct {
 	offsets, replicaNodeIDs []uint32
 }
 
-// getReplicas returns the nodes of a shard's placement, preferred leader first.
+// getReplicas returns the nodes of a shard's placement in their order of succession, preferred leader first.
 func (t *table) getReplicas(shardID uint32) []uint32 {
 	return t.replicaNodeIDs[t.offsets[shardID-1]:t.offsets[shardID]]
 }
@@ -73,4 +77,34 @@ func (r *Router) SetRouting(routing *onelogv1.Routing) {
 			l.retireLink()
 		}
 	}
+}
+
+// FetchRouting asks a node to which a connection is open. It returns nil without a prompt and
+// confirmed answer, which a node of an earlier release never gives. Its calls must not overlap.
+func (r *Router) FetchRouting(ctx context.Context) *onelogv1.Routing {
+	current := r.table.Load()
+	for _, index := range rand.Perm(len(current.nodeIDs)) {
+		if l := current.links[current.nodeIDs[index]]; l.receivedAt.Load() != 0 && l.isResponsive() {
+			return l.fetchRouting(ctx)
+		}
+	}
+	return nil
+}
+
+func (l *link) fetchRouting(ctx context.Context) *onelogv1.Routing {
+	answer := make(chan *onelogv1.Routing, 1)
+	l.mutex.Lock()
+	l.routingAnswer, l.needsPing = answer, true
+	l.mutex.Unlock()
+	l.trigger.Fire()
+	select {
+	case routing := <-answer:
+		// A copy of a node has the original's addresses, so only its registered address identifies a node.
+		if !routing.Tentative && routing.RegisteredAddress == l.address {
+			return routing
+		}
+	case <-time.After(pingDelay + pingTimeout):
+	case <-ctx.Done():
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -80,7 +82,7 @@ func (s *Server) newRouters(routing *onelogv1.Routing) (routers [request.ClassCo
 		// Forwarded requests stay charged to their connections, and calls to their workers, whose limits come before this one.
 		config := router.Config{Dialer: s.config.Dialer, IsForwarder: true, MaxOutstandingBytes: s.pools.Requests.GetLimit()}
 		if class != request.ClassClient {
-			config.Dialer.Class, config.IgnoresOverload, config.MaxOutstandingBytes = class, true, math.MaxInt64/2
+			config.Dialer.Class, config.MaxOutstandingBytes = class, math.MaxInt64/2
 		}
 		routers[class] = router.New(config, routing)
 	}
@@ -103,9 +105,20 @@ func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 		routing.Nodes = append(routing.Nodes, &onelogv1.Routing_Node{Id: descriptor.Id, ClientAddress: descriptor.ClientAddress})
 	}
 	for _, placement := range topology.Shards[1:] {
-		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: slices.Clone(placement.NodeIds)})
+		routing.Shards = append(routing.Shards, &onelogv1.Routing_Shard{NodeIds: sortBySuccession(placement)})
 	}
 	return routing
+}
+
+// sortBySuccession lets clients connect to the likely successor before the leader fails.
+func sortBySuccession(placement *nodev1.Placement) []uint32 {
+	nodeIDs := slices.Clone(placement.NodeIds)
+	if placement.IsConcentrated && len(nodeIDs) > 0 {
+		slices.SortFunc(nodeIDs[1:], func(a, b uint32) int {
+			return cmp.Compare(leaders.GetSuccessorRank(nodeIDs[0], uint64(a)), leaders.GetSuccessorRank(nodeIDs[0], uint64(b)))
+		})
+	}
+	return nodeIDs
 }
 
 // describeRouting answers a GetRoutingRequest.

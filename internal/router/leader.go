@@ -1,0 +1,237 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// After wideSearchCount attempts of a search, an election is overdue, and the placement is suspected to be stale.
+	wideSearchCount = 8
+	// standbyRedialDelay is the downtime after which a link is dialed only to receive pushes. A node
+	// at its connection limit closes idle connections, and each redial would close another client's.
+	standbyRedialDelay = 10 * time.Second
+	// relayDelay is how long a leader must be unusable before another node is asked to forward to it.
+	relayDelay = 450 * time.Millisecond
+	// relayTimeout bounds one attempt through a relay, which may have lost the leader too.
+	relayTimeout = 5 * time.Second
+)
+
+// route is what a shard knows of its leader. The shard's mutex guards it.
+//
+// Nodes push the winner of each election. Besides the leader's connection, the router keeps one to a standby replica,
+// which names the successor of a leader that has failed. While no leader is usable, the calls wait, and a search sends
+// one read and one write per backoff to another replica. That is the fallback for a lost push, and for older nodes.
+//
+// Invariants:
+//   - Every field is a hint. Only the true leader serves a request, so a wrong one costs time alone.
+//   - Calls are repeated together only at a node that another has named, or that has served a call. So a slow
+//     or saturated leader causes no further load beyond the attempts of the search.
+type route struct {
+	// leader is nil while unknown. relay is nil, or forwards to a leader that is unusable from here.
+	leader, relay *link
+	// pushedTerm is the highest term that a node has pushed. standby is nil or the last choice of keepStandby.
+	pushedTerm uint64
+	standby    *link
+	// searchCount counts the attempts since the leader was last known.
+	searchCount int32
+	// The next attempts of the search are due at these times. A leader that refuses writes may still serve reads.
+	readSearchAt, writeSearchAt time.Duration
+}
+
+// adoptPushedLeaders skips entries that name no shard or have no term.
+func (l *link) adoptPushedLeaders(pushed []*onelogv1.Leadership) {
+	r := l.router
+	for _, leadership := range pushed {
+		leader, now := r.findLink(leadership.NodeId), r.getNow()
+		for index, shardID := range leadership.ShardIds {
+			if leader != nil && shardID >= 1 && shardID <= uint32(len(r.shards)) && index < len(leadership.Terms) {
+				r.getShard(shardID).adoptPushedLeader(l, leader, leadership.Terms[index], now)
+			}
+		}
+	}
+}
+
+// adoptPushedLeader ignores a term that is not the highest so far, so the order of pushes from several nodes does not matter.
+func (s *shard) adoptPushedLeader(source, leader *link, term uint64, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if term <= s.pushedTerm || s.router.isClosed.Load() {
+		return
+	}
+	s.pushedTerm = term
+	switch {
+	case leader == s.leader && leader.isUsable():
+	case !leader.isUsable():
+		// The push can be older than the failure of that link. Sweeps move the calls once it is usable.
+		s.leader = leader
+		leader.skipReconnectBackoff()
+	case source == s.leader:
+		// The previous leader is alive, and answers the attempts that it has.
+		s.leader = leader
+	default:
+		for c := s.head; c != nil; c = c.next {
+			if c.overloadCount == 0 && c.retryAt != never {
+				c.retryAt = 0
+			}
+		}
+		s.adoptLeader(leader, now)
+	}
+}
+
+// adoptLeader dispatches the waiting calls, and moves those at other nodes for which another attempt is safe.
+func (s *shard) adoptLeader(leader *link, now time.Duration) {
+	s.route = route{leader: leader, pushedTerm: s.pushedTerm, standby: s.standby}
+	s.moveCalls(now, func(current *link) bool { return current != leader })
+}
+
+func (s *shard) moveCalls(now time.Duration, shouldLeave func(*link) bool) {
+	for c := s.head; c != nil; c = c.next {
+		if c.link != nil && !c.acceptsFollower && shouldLeave(c.link) {
+			s.withdrawIfSafe(c)
+		}
+		if c.link == nil && c.getEndReason(now) == nil {
+			s.dispatchCall(c, now)
+		}
+	}
+}
+
+// withdrawIfSafe leaves a sent write without an identity where it is.
+func (s *shard) withdrawIfSafe(c *call) {
+	if !c.withdrawUnsent() && c.isRepeatable {
+		c.withdrawUnanswered()
+		s.router.retryCount.Add(1)
+	}
+}
+
+// keepStandby keeps a connection to the first responsive replica other than the leader. That is the likely
+// successor, so a failover needs no dial. In a spread copyset, each replica already has a connection.
+func (s *shard) keepStandby(now time.Duration) {
+	r := s.router
+	table := r.table.Load()
+	replicas := table.getReplicas(s.id)
+	if s.standby != s.leader && s.standby.isResponsive() && slices.Contains(replicas, s.standby.nodeID) || r.lacksDescriptors(now) {
+		return
+	}
+	s.standby = nil
+	for _, id := range replicas {
+		switch l := table.links[id]; {
+		case l == s.leader:
+		case l.isResponsive():
+			s.standby = l
+			l.startLink()
+			return
+		case l.getDowntime(now) >= standbyRedialDelay:
+			l.requestConnection()
+		}
+	}
+}
+
+func (s *shard) getSearchTime(c *call) *time.Duration {
+	if c.isRead {
+		return &s.readSearchAt
+	}
+	return &s.writeSearchAt
+}
+
+// takeSearchTurn returns the node that gets c as the next attempt of the search, or nil.
+func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
+	searchAt := s.getSearchTime(c)
+	if now < *searchAt {
+		return nil
+	}
+	*searchAt = now + getBackoff(s.searchCount, maxRetryDelay)
+	s.searchCount++
+	table := s.router.table.Load()
+	nodeIDs, start := table.getReplicas(s.id), uint32(s.searchCount)
+	if s.keepStandby(now); s.searchCount <= wideSearchCount && s.standby != nil && s.pushedTerm != 0 {
+		// Each other replica would cost a dial, and a push is about to come.
+		target = s.standby
+	} else if s.searchCount > wideSearchCount {
+		s.router.reportStaleRouting()
+		if start /= 2; s.searchCount%2 == 0 && !s.router.lacksDescriptors(now) {
+			// While a shard moves, its leader can be outside its placement.
+			nodeIDs = table.nodeIDs
+		}
+	}
+	if target == nil {
+		target = table.findUsableLink(nodeIDs, start, (*link).isResponsive)
+	}
+	if target != nil {
+		s.router.searchCount.Add(1)
+	}
+	return target
+}
+
+// confirmLeader follows a response to an attempt of the search.
+func (s *shard) confirmLeader(source *link, response *onelogv1.Response, now time.Duration) {
+	failure := response.GetError()
+	if failure == nil || failure.Reason == request.ReasonThrottled || failure.Reason == request.ReasonReadFailed ||
+		!request.IsTransient(response) && failure.Code != onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+		s.adoptLeader(source, now)
+	}
+}
+
+// handleRefusal updates the route after source could not serve a call. It returns nil, or the node to which
+// that call alone goes next. So two nodes that name each other cause no loop of all calls.
+func (s *shard) handleRefusal(a attempt, source *link, hint uint32, now time.Duration) (next *link) {
+	if s.router.config.AllowsForwarding {
+		// A node that forwards every request stays the target, whichever node leads.
+		return nil
+	}
+	if s.relay == source && a.allowsForwarding {
+		s.relay = nil
+	}
+	var hinted *link
+	if hint != 0 && hint != source.nodeID {
+		hinted = s.router.findLink(hint)
+	}
+	if s.leader == source {
+		if s.leader = nil; a.call.failureCount < immediateRetryCount {
+			s.leader = hinted
+		}
+	}
+	switch {
+	case hinted == nil || s.leader.isUsable():
+	case hinted.isUsable():
+		if a.isSearch && !a.followsHint {
+			return hinted
+		}
+	default:
+		hinted.skipReconnectBackoff()
+		// A node's own replica may hear the leader although its router cannot reach it.
+		isLocal := source.address == s.router.config.Dialer.Caller.RegisteredAddress
+		if s.leader = cmp.Or(s.leader, hinted); !isLocal && s.relay == nil && hinted.getDowntime(now) >= relayDelay {
+			s.leader, s.relay = hinted, source
+			s.moveCalls(now, func(current *link) bool { return !current.isUsable() })
+		}
+	}
+	return nil
+}
+
+// findLink returns the link to a node that a hint names, or nil.
+func (r *Router) findLink(nodeID uint32) *link {
+	l := r.table.Load().links[nodeID]
+	if l == nil {
+		r.reportStaleRouting()
+	}
+	return l
+}
+
+// findUsableLink returns the first usable link that isCandidate accepts,
+// searching nodeIDs cyclically from start, or nil.
+func (t *table) findUsableLink(nodeIDs []uint32, start uint32, isCandidate func(*link) bool) *link {
+	count := uint32(len(nodeIDs))
+	for offset := range count {
+		if l := t.links[nodeIDs[(start%count+offset)%count]]; !l.isUsable() {
+			l.requestConnection()
+		} else if isCandidate(l) {
+			return l
+		}
+	}
+	return nil
+}
