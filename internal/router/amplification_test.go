@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -23,16 +24,16 @@ func (f fixture) submitWriteToEachShard(timeout time.Duration) (responses []<-ch
 	return responses
 }
 
-func TestSubmit_ProbesForOneShardOfASlowLeader(t *testing.T) {
+func TestSubmit_SendsOnlyPingsToASlowLeader(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(1900*time.Millisecond, a.Apply) })
-		requireAppliedBy(t, 1, f.sendWrite(1, time.Minute))
-		singleCount := f.client.GetStats().ProbeCount
-		require.Positive(t, singleCount)
 		for _, response := range f.submitWriteToEachShard(time.Minute) {
 			requireAppliedBy(t, 1, <-response)
 		}
-		require.LessOrEqual(t, f.client.GetStats().ProbeCount-singleCount, singleCount+1)
+		stats := f.client.GetStats()
+		require.Zero(t, stats.ProbeCount+stats.RetryCount)
+		require.EqualValues(t, 2, stats.ConnectionCount)
+		require.Less(t, stats.PingCount, uint64(30))
 	})
 }
 
@@ -48,7 +49,8 @@ func TestSubmit_FindsOneShardThatLeftASlowLeader(t *testing.T) {
 				servertest.NewLeaderHandler(1)(a)
 			}
 		})
-		requireAppliedBy(t, 3, <-f.submitWriteToEachShard(2100 * time.Millisecond)[movedShard-1])
+		f.Nodes[2].Leaders.SetLeader(movedShard, leaders.Leader{NodeID: 3, Term: 1})
+		requireAppliedBy(t, 3, <-f.submitWriteToEachShard(100 * time.Millisecond)[movedShard-1])
 	})
 }
 
@@ -64,21 +66,6 @@ func TestLink_DoesNotRedialANodeThatNoCallNeeds(t *testing.T) {
 			requireAppliedBy(t, 2, f.sendWrite(1, time.Second))
 		}
 		require.Equal(t, connectionCount, f.client.GetStats().ConnectionCount)
-	})
-}
-
-func TestDo_SendsNoProbesOrPingsWhileEveryRequestIsEquallySlow(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(600*time.Millisecond, a.Apply) })
-		sendWrites := func() client.Stats {
-			for range 20 {
-				requireAppliedBy(t, 1, f.sendWrite(1, time.Minute))
-			}
-			return f.client.GetStats()
-		}
-		first, second := sendWrites(), sendWrites()
-		require.Equal(t, first.ProbeCount, second.ProbeCount)
-		require.Equal(t, first.PingCount, second.PingCount)
 	})
 }
 
@@ -108,7 +95,7 @@ func TestDo_RarelyDialsWhileTheProcessHasNoDescriptor(t *testing.T) {
 func TestDo_TriesTheSuccessorOfASilentLeaderWithoutAProbe(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Nodes[1].Process.PowerOff()
-		f.SetHandler(servertest.NewLeaderHandler(3))
+		f.ElectLeader(3)
 		requireAppliedBy(t, 3, f.sendWrite(1, time.Second))
 		probeCount := f.client.GetStats().ProbeCount
 		requireAppliedBy(t, 3, f.sendWrite(2, time.Second))

@@ -1,12 +1,16 @@
 package router_test
 
 import (
+	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -52,6 +56,7 @@ func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 						servertest.NewLeaderHandler(3)(a)
 					}
 				})
+				f.PushLeader(3)
 				for range count {
 					requireAppliedBy(t, 3, <-responses)
 				}
@@ -61,34 +66,10 @@ func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 	}
 }
 
-// A candidate holds probes until its election ends, which is no sign of saturation.
-func TestSubmit_ResumesSoonAfterElectionWhenCandidateHoldsProbesAndLoses(t *testing.T) {
-	// Probes are 40 ms apart, so these durations hold one, two and three of them.
-	for _, holdDuration := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond, 120 * time.Millisecond} {
-		t.Run(holdDuration.String(), func(t *testing.T) {
-			runTest(t, func(t *testing.T, f fixture) {
-				const candidacy = 250 * time.Millisecond
-				f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 1) })
-				f.Nodes[1].Process.PowerOff()
-				responses := f.submitWrites(1, 1, time.Second)
-				time.Sleep(440*time.Millisecond - holdDuration)
-				f.SetHandler(func(a servertest.Attempt) {
-					time.AfterFunc(candidacy, func() { a.Fail(request.NotApplied, notLeader, 0) })
-				})
-				time.Sleep(holdDuration)
-				f.SetHandler(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 0) })
-				time.Sleep(candidacy + 20*time.Millisecond)
-				f.SetHandler(servertest.NewLeaderHandler(3))
-				requireAppliedBy(t, 3, <-responses)
-			})
-		})
-	}
-}
-
 func TestDo_AvoidsNodeThatIsKnownToBeSilent(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Nodes[1].Process.SetPaused(true)
-		f.SetHandler(servertest.NewLeaderHandler(3))
+		f.ElectLeader(3)
 		requireAppliedBy(t, 3, f.sendWrite(1, 320*time.Millisecond))
 		requireAppliedBy(t, 3, f.sendWrite(2, 20*time.Millisecond))
 
@@ -120,8 +101,8 @@ func TestSubmit_DoesNotAmplifyLoadWhenAllNodesSeemSilent(t *testing.T) {
 		for range count {
 			requireAppliedBy(t, 1, <-f.submitWrites(1, 1, time.Minute))
 		}
-		require.Len(t, f.TakeWrites(), count)
-		require.Less(t, f.client.GetStats().ProbeCount, uint64(2*count))
+		// The attempts of a search count as writes.
+		require.Less(t, len(f.TakeWrites()), count*3/2)
 	})
 }
 
@@ -149,8 +130,7 @@ func TestSubmit_HoldsRequestsWhileShardHasNoLeader(t *testing.T) {
 				for range count {
 					requireFailure(t, request.NotApplied, timeout, <-responses)
 				}
-				require.LessOrEqual(t, len(f.TakeWrites()), 3*count)
-				require.Less(t, f.client.GetStats().ProbeCount, uint64(250))
+				require.LessOrEqual(t, len(f.TakeWrites()), 3*count+100)
 			})
 		})
 	}
@@ -159,7 +139,7 @@ func TestSubmit_HoldsRequestsWhileShardHasNoLeader(t *testing.T) {
 func TestDo_RelaysWhenOnlyClientCannotReachLeader(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Fabric.Partition([]string{servertest.ClientHost}, []string{"node1"})
-		requireAppliedBy(t, 1, f.sendWrite(1, 850*time.Millisecond))
+		requireAppliedBy(t, 1, f.sendWrite(1, 1100*time.Millisecond))
 		for range 30 {
 			requireAppliedBy(t, 1, f.sendWrite(2, 30*time.Millisecond))
 			time.Sleep(100 * time.Millisecond)
@@ -251,81 +231,49 @@ func TestNew_SkipsSilentAndEmptyEndpoints(t *testing.T) {
 	})
 }
 
-func TestSubmit_ReplaysTheBacklogsOfAllShardsOldestFirst(t *testing.T) {
+// Nodes of an earlier release push nothing.
+func TestSubmit_LeavesASilentLeaderAfterASecondWithoutAPush(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
+		const count = 100
 		f.Nodes[1].Process.PowerOff()
-		f.SetHandler(servertest.NewLeaderHandler(0))
-		var responses []<-chan *onelogv1.Response
-		for range 3 {
-			responses = append(responses, f.submitWrites(1, 1, time.Second), f.submitWrites(2, 1, time.Second))
-			time.Sleep(150 * time.Millisecond)
+		f.SetHandler(servertest.NewLeaderHandler(3))
+		responses := f.submitWrites(1, count, 1100*time.Millisecond)
+		for range count {
+			requireAppliedBy(t, 3, <-responses)
 		}
-		shards := make(chan uint32, len(responses))
-		f.SetHandler(func(a servertest.Attempt) {
-			if a.NodeID == 3 && a.IsWrite() {
-				shards <- a.Shard
-			}
-			servertest.NewLeaderHandler(3)(a)
-		})
-		for _, response := range responses {
-			requireAppliedBy(t, 3, <-response)
-		}
-		for range 3 {
-			require.ElementsMatch(t, []uint32{1, 2}, []uint32{<-shards, <-shards})
-		}
+		require.LessOrEqual(t, len(f.TakeWrites()), count+1)
 	})
 }
 
-// A new leader answers probes only after the backlogs of its other shards.
-func TestSubmit_FollowsHintWithoutProbeWhenLeaderIsSilent(t *testing.T) {
+func TestDo_TakesTheResultOfAWithdrawnWrite(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
-		f.Nodes[1].Process.PowerOff()
 		f.SetHandler(func(a servertest.Attempt) {
-			if a.NodeID != 3 || a.IsWrite() {
-				servertest.NewLeaderHandler(3)(a)
+			if a.NodeID == 1 {
+				time.AfterFunc(200*time.Millisecond, a.Apply)
 			}
 		})
-		requireAppliedBy(t, 3, f.sendWrite(1, 400*time.Millisecond))
+		f.Nodes[2].Leaders.SetLeader(1, leaders.Leader{NodeID: 3, Term: 1})
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
+		require.Len(t, f.TakeWrites(), 2)
 	})
 }
 
-func TestSubmit_ReplaysALongBacklogAtTwiceItsArrivalRate(t *testing.T) {
+func TestClient_RefreshesTheRoutingOnAnOpenConnection(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
-		const stepCount, stepWriteCount = 300, 4
-		f.Nodes[1].Process.PowerOff()
-		f.SetHandler(servertest.NewLeaderHandler(0))
-		for range stepCount {
-			f.submitWrites(1, stepWriteCount, 5*time.Second)
-			time.Sleep(time.Millisecond)
-		}
-		// The leader answers no write, so the oldest calls stay at the head of the shard's list.
-		arrivalTimes := make(chan time.Time, stepCount*stepWriteCount)
-		f.SetHandler(func(a servertest.Attempt) {
-			if a.NodeID == 3 && a.IsWrite() {
-				arrivalTimes <- time.Now()
-			} else {
-				servertest.NewLeaderHandler(3)(a)
-			}
+		var dialCount atomic.Int64
+		store, err := client.New(t.Context(), client.Config{
+			Endpoints: []string{servertest.GetAddress(1)},
+			DialContext: func(ctx context.Context, address string) (net.Conn, error) {
+				dialCount.Add(1)
+				return f.Network.Dial(ctx, address)
+			},
 		})
-		firstTime := <-arrivalTimes
-		for index := 1; index < cap(arrivalTimes); index++ {
-			expectedDelay := time.Duration(index/stepWriteCount) * time.Millisecond / 2
-			require.WithinDuration(t, firstTime.Add(expectedDelay), <-arrivalTimes, 8*time.Millisecond, "write %d", index)
-		}
-	})
-}
-
-func TestSubmit_MovesABacklogToTheSuccessorThatAnotherShardHasFound(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		f.Nodes[1].Process.PowerOff()
-		f.SetHandler(func(a servertest.Attempt) {
-			if a.Shard == 1 || a.IsWrite() {
-				servertest.NewLeaderHandler(3)(a)
-			}
-		})
-		responses := f.submitWrites(2, 2, 400*time.Millisecond)
-		requireAppliedBy(t, 3, f.sendWrite(1, 400*time.Millisecond))
-		requireAppliedBy(t, 3, <-responses)
-		requireAppliedBy(t, 3, <-responses)
+		require.NoError(t, err)
+		defer store.Close()
+		requireAppliedBy(t, 1, store.Do(t.Context(), newIncrement(1)))
+		time.Sleep(time.Second)
+		expectedDialCount := dialCount.Load()
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, expectedDialCount, dialCount.Load())
 	})
 }

@@ -17,7 +17,7 @@ func TestDo_FailsOverWithinASecondAfterTwoNodesPausedRepeatedly(t *testing.T) {
 
 			f.Nodes[1].Process.SetPaused(true)
 			f.Nodes[2].Process.SetPaused(true)
-			f.SetHandler(servertest.NewLeaderHandler(3))
+			f.ElectLeader(3)
 			first, second := f.submitWrites(1, 1, time.Second), f.submitWrites(2, 1, time.Second)
 			time.Sleep(1800 * time.Millisecond)
 			requireAppliedBy(t, 3, <-first)

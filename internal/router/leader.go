@@ -12,6 +12,8 @@ import (
 const (
 	// After wideSearchCount attempts of a search, an election is overdue, and the placement is suspected to be stale.
 	wideSearchCount = 8
+	// Its backoff then grows linearly to maxSearchDelay.
+	maxSearchDelay = 250 * time.Millisecond
 	// standbyRedialDelay is the downtime after which a link is dialed only to receive pushes. A node
 	// at its connection limit closes idle connections, and each redial would close another client's.
 	standbyRedialDelay = 10 * time.Second
@@ -111,10 +113,9 @@ func (s *shard) withdrawIfSafe(c *call) {
 // keepStandby keeps a connection to the first responsive replica other than the leader. That is the likely
 // successor, so a failover needs no dial. In a spread copyset, each replica already has a connection.
 func (s *shard) keepStandby(now time.Duration) {
-	r := s.router
-	table := r.table.Load()
+	table := s.router.table.Load()
 	replicas := table.getReplicas(s.id)
-	if s.standby != s.leader && s.standby.isResponsive() && slices.Contains(replicas, s.standby.nodeID) || r.lacksDescriptors(now) {
+	if s.standby != s.leader && s.standby.isResponsive() && slices.Contains(replicas, s.standby.nodeID) {
 		return
 	}
 	s.standby = nil
@@ -144,7 +145,7 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 	if now < *searchAt {
 		return nil
 	}
-	*searchAt = now + getBackoff(s.searchCount, maxRetryDelay)
+	*searchAt = now + getBackoff(s.searchCount, min(max(maxRetryDelay, time.Duration(s.searchCount)*minRetryDelay), maxSearchDelay))
 	s.searchCount++
 	table := s.router.table.Load()
 	nodeIDs, start := table.getReplicas(s.id), uint32(s.searchCount)
@@ -153,7 +154,7 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 		target = s.standby
 	} else if s.searchCount > wideSearchCount {
 		s.router.reportStaleRouting()
-		if start /= 2; s.searchCount%2 == 0 && !s.router.lacksDescriptors(now) {
+		if start /= 2; s.searchCount%2 == 0 {
 			// While a shard moves, its leader can be outside its placement.
 			nodeIDs = table.nodeIDs
 		}

@@ -89,8 +89,10 @@ func (l *link) isUsable() bool {
 	return l != nil && l.unusableSince.Load() == 0
 }
 
-// isResponsive reports whether the link is usable and not late.
-func (l *link) isResponsive() bool { return l.isUsable() && l.getPingAge() < pingTimeout }
+// isResponsive reports whether the link is usable and not late, and has a descriptor or can expect one.
+func (l *link) isResponsive() bool {
+	return l.isUsable() && l.getPingAge() < pingTimeout && (l.isStarted.Load() || !l.router.lacksDescriptors(l.router.getNow()))
+}
 
 // getPingAge returns 0 without an outstanding ping.
 func (l *link) getPingAge() time.Duration {
@@ -164,7 +166,7 @@ func (l *link) checkLiveness(now time.Duration) {
 		l.router.pingCount.Add(1)
 		l.trigger.Fire()
 	} else if l.pingedAt.Load() == pingedAt {
-		l.markUnusable(now)
+		l.markUnusable(max(now-unusableTimeout, 1))
 		drop := l.dropConnection
 		time.AfterFunc(silenceTimeout, func() {
 			if drop != nil && l.pingedAt.Load() == pingedAt {

@@ -21,7 +21,7 @@ func TestLink_BatchesDrainsAndFailsOver(t *testing.T) {
 		require.NoError(t, err)
 		defer user.Close()
 		requirePuts := func(leaderID uint32) {
-			c.SetHandler(servertest.NewLeaderHandler(leaderID))
+			c.ElectLeader(leaderID)
 			var group sync.WaitGroup
 			for range 200 {
 				group.Go(func() {

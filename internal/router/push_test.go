@@ -74,23 +74,11 @@ func TestPush_FromTheLastLeaderRepeatsNoWrite(t *testing.T) {
 	})
 }
 
-func TestPush_ReplacesTheProbesOfASlowWrite(t *testing.T) {
+func TestPush_LeavesASlowWriteWhereItIs(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.connectStandby()
 		f.handleWrites(func(a servertest.Attempt) { time.AfterFunc(1900*time.Millisecond, a.Apply) })
 		requireAppliedBy(t, 1, f.sendWrite(1, time.Minute))
 		require.Zero(t, f.client.GetStats().ProbeCount)
-	})
-}
-
-func TestPush_ThatIsLostLeavesTheSearchToProbes(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		f.connectStandby()
-		f.SetHandler(func(a servertest.Attempt) {
-			if a.NodeID != 1 {
-				servertest.NewLeaderHandler(3)(a)
-			}
-		})
-		requireAppliedBy(t, 3, f.sendWrite(1, 2100*time.Millisecond))
 	})
 }

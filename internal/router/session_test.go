@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -57,12 +58,12 @@ func TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused(t *testing.T
 	const sessionExpired = onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED
 	refuseAttempt := func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 2) }
 	for name, test := range map[string]struct {
-		answerWithdrawn                    servertest.Handler
-		isSecondUnknown, isRenewalExpected bool
+		answerWithdrawn                                      servertest.Handler
+		isSecondUnknown, isRenewalExpected, isResultExpected bool
 	}{
 		"refused":                 {answerWithdrawn: refuseAttempt, isRenewalExpected: true},
 		"another attempt unknown": {answerWithdrawn: refuseAttempt, isSecondUnknown: true},
-		"applied":                 {answerWithdrawn: servertest.Attempt.Apply},
+		"applied":                 {answerWithdrawn: servertest.Attempt.Apply, isResultExpected: true},
 		"unknown":                 {answerWithdrawn: func(a servertest.Attempt) { a.Fail(request.Unknown, notLeader, 2) }},
 		"unanswered":              {answerWithdrawn: func(servertest.Attempt) {}},
 	} {
@@ -76,6 +77,7 @@ func TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused(t *testing.T
 					}
 					if a.NodeID == 1 {
 						withdrawn <- a
+						f.Nodes[2].Leaders.SetLeader(1, leaders.Leader{NodeID: 2, Term: 1})
 						return
 					}
 					select {
@@ -91,6 +93,8 @@ func TestSession_IsRenewedAfterAWithdrawnAttemptOnlyIfThatIsRefused(t *testing.T
 				})
 				if response := f.sendWrite(1, 10*time.Second); test.isRenewalExpected {
 					requireAppliedBy(t, 2, response)
+				} else if test.isResultExpected {
+					requireAppliedBy(t, 1, response)
 				} else {
 					requireFailure(t, request.Unknown, sessionExpired, response)
 				}

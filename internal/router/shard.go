@@ -213,8 +213,8 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 	case s.router.isClosed.Load():
 	case !a.isCurrent():
 		c.endWithdrawnAttempt(response)
-		// Every attempt of a read lies within its call, so the first result counts.
-		if c.isRead && !c.isFinished && response.GetOutcome() == request.Applied {
+		// Every attempt of a read lies within its call, and every attempt of a write has its identity, so the first result counts.
+		if !c.isFinished && response != nil && response.Error == nil {
 			c.withdrawAttempt()
 			s.finishCall(c, response)
 			return response

@@ -1,7 +1,7 @@
 package router_test
 
 import (
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,15 +81,21 @@ func TestForwarding_RelaysWhenOnlyThisNodeCannotReachTheLeader(t *testing.T) {
 
 func TestForwarding_RelaysNoRequestTwice(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
-		var attemptCount atomic.Int64
-		f.handleWrites(func(a servertest.Attempt) {
-			attemptCount.Add(1)
-			a.Fail(request.NotApplied, notLeader, 1)
-		})
+		f.handleWrites(func(a servertest.Attempt) { a.Fail(request.NotApplied, notLeader, 1) })
 		f.Fabric.Partition([]string{"node2", "node3"}, []string{"node1"})
 		key := servertest.FindKey(1)
 		_, err := f.NewStub(2).Put(f.newContext(4*time.Second), &onelogv1.PutRequest{Key: key, Idempotency: &onelogv1.Idempotency{Key: key}})
 		require.Error(t, err)
-		require.EqualValues(t, 2, attemptCount.Load(), "the local attempts of the first node and of its relay")
+		var forwardedCount float64
+		for _, n := range f.Nodes[1:] {
+			families, err := n.Registry.Gather()
+			require.NoError(t, err)
+			for _, family := range families {
+				if strings.Contains(family.GetName(), "forwarded") {
+					forwardedCount += family.Metric[0].GetCounter().GetValue()
+				}
+			}
+		}
+		require.EqualValues(t, 2, forwardedCount, "the first node and its relay")
 	})
 }

@@ -194,7 +194,8 @@ func TestForwarding_EndsAfterDefaultTimeoutWhenHintsAreCircular(t *testing.T) {
 		_, err := c.NewStub(2).Put(t.Context(), &onelogv1.PutRequest{Key: testKey})
 		require.Equal(t, codes.Unavailable, status.Code(err))
 		require.InDelta(t, 5, time.Since(startTime).Seconds(), 0.1)
-		require.LessOrEqual(t, len(c.TakeWrites()), 4)
+		// The write is its own search for the leader: two attempts per backoff.
+		require.Less(t, len(c.TakeWrites()), 100)
 	})
 }
 

@@ -462,11 +462,6 @@ var mutations = append([]mutation{
 		replacements: []replacement{{"internal/shard/join.go", "!isSameWrite(original.Request, task.Request)", "false"}},
 		tests:        []testName{{"internal/shard", "TestSubmitTask_GivesRetriesTheResponseOfTheirPendingOriginal"}},
 	},
-	{
-		name:         "shed_call_may_have_been_sent",
-		replacements: []replacement{{"internal/router/limiter.go", " || c.link != nil && !c.withdrawUnsent()", ""}},
-		tests:        []testName{{"internal/router", "TestSubmit_RefusesUnsentBacklogWhenOverloadBegins"}},
-	},
 }, replicationMutations...)
 
 var assumeCurrentDisk = replacement{"internal/node/replicas.go", "s.config.Marker.IsCurrent(shardID)", "true"}

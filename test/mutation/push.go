@@ -23,7 +23,7 @@ var pushMutations = []mutation{
 	},
 	{
 		name:         "stale_push_adopted",
-		replacements: []replacement{{"internal/router/push.go", "term <= s.pushedTerm ||", ""}},
+		replacements: []replacement{{"internal/router/leader.go", "term <= s.pushedTerm ||", ""}},
 		tests:        []testName{{"internal/router", "TestPush_OfALowerTermIsIgnored"}},
 	},
 }

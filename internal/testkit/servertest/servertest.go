@@ -155,6 +155,7 @@ type Cluster struct {
 
 	t            *testing.T
 	memoryBudget int64
+	term         atomic.Uint64
 	mutex        sync.Mutex
 	handler      Handler
 	writes       []Attempt
@@ -195,6 +196,7 @@ func (c *Cluster) StartNode(id uint32) {
 	n.Server = server.New(server.Config{
 		Node: n, Dialer: rpc.Dialer{Network: n.Process, Caller: rpc.Process{ID: fmt.Sprint(id), RegisteredAddress: GetAddress(id)}},
 		Logger: slog.New(slog.DiscardHandler), Registry: n.Registry, MemoryBudget: c.memoryBudget, Leaders: n.Leaders,
+		GetNodeID: func() uint32 { return id },
 	})
 	n.GRPC = n.NewGRPCServer(nil)
 	httpServer := n.NewHTTPServer(http.NewServeMux(), GetAddress(id))
@@ -221,6 +223,22 @@ func (c *Cluster) SetHandler(handler Handler) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.handler = handler
+}
+
+// PushLeader makes every node push leaderID as the winner of a new term of all shards.
+func (c *Cluster) PushLeader(leaderID uint32) {
+	leader := leaders.Leader{NodeID: leaderID, Term: c.term.Add(1)}
+	for _, n := range c.Nodes[1:] {
+		for shard := range uint32(ShardCount) {
+			n.Leaders.SetLeader(shard+1, leader)
+		}
+	}
+}
+
+// ElectLeader lets leaderID serve all shards, and pushes that.
+func (c *Cluster) ElectLeader(leaderID uint32) {
+	c.SetHandler(NewLeaderHandler(leaderID))
+	c.PushLeader(leaderID)
 }
 
 // TakeWrites returns the attempts of writes since the last call.
