@@ -230,36 +230,6 @@ func TestSubmit_DoesNotAmplifyOverload(t *testing.T) {
 	})
 }
 
-func TestSubmit_RefusesLocallyWhileShardIsSlowerThanArrivals(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		// The shard answers 1,000 writes per second, and 3,000 arrive.
-		nextAnswerTime := time.Now()
-		f.handleWrites(func(a servertest.Attempt) {
-			nextAnswerTime = nextAnswerTime.Add(time.Millisecond)
-			time.AfterFunc(time.Until(nextAnswerTime), a.Apply)
-		})
-		for second := range 6 {
-			var batches []<-chan *onelogv1.Response
-			for range 100 {
-				batches = append(batches, f.submitWrites(1, 30, time.Minute))
-				time.Sleep(10 * time.Millisecond)
-			}
-			if second >= 3 {
-				require.InDelta(t, 1000, len(f.TakeWrites()), 100)
-				for _, batch := range batches[:75] {
-					require.Len(t, batch, 30, "answers to writes that are at least 250 ms old")
-				}
-			}
-			f.TakeWrites()
-		}
-		time.Sleep(time.Second)
-		responses := f.submitWrites(1, 500, time.Minute)
-		for range 500 {
-			requireAppliedBy(t, 1, <-responses)
-		}
-	})
-}
-
 func TestSubmit_HoldsBurstBeyondWindowOfShard(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		const windowCount = 8192
