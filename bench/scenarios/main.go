@@ -56,7 +56,7 @@ var scenarios = []scenario{
 	{"hung-disk", "a node's writes and syncs block", newFailover(injectFaults(faultnode.Faults{StallDisk: true}), silentFaultLimit), nil},
 	{"failed-sync", "a node's syncs fail", newFailover(failSyncs, killLimit), nil},
 	{"full-disk", "all disks are full, and then have space again", runFullDisk, []string{"--duration=40s", "--timeout=5s"}},
-	{"overload", "three times the capacity, and then the normal rate", runOverload, []string{"--duration=20s", "--clients=4"}},
+	{"overload", "three times the capacity, and then the normal rate", runOverload, []string{"--duration=20s", "--clients=60", "--timeout=2s"}},
 	{"hot-shard", "a second load gives one key 100,000 writes/s, and then saturates it", runHotShard, nil},
 	{"no-quorum", "some shards lose their majority", runNoQuorum, []string{"--nodes=10", "--shards=334", "--timeout=5s"}},
 	{"clock-jump", "a node's clock jumps a day ahead, and then a day behind", runClockJump, nil},
@@ -70,6 +70,7 @@ type options struct {
 	targetNodeID          uint32
 	shardMiB, clientCount int
 	faultCount            int
+	overload              overloadOptions
 	failsZone             bool
 	keepsData             bool
 }
@@ -104,6 +105,7 @@ func newFlagSet(o *options) *pflag.FlagSet {
 	flags.BoolVar(&o.failsZone, "zone", false, "in a failover scenario, fail the zone of the metadata leader instead of --node")
 	flags.IntVar(&o.faultCount, "faults", 1, "number of times that a failover scenario or stall injects its fault")
 	flags.IntVar(&o.shardMiB, "shard-mib", 4096, "size of the shard in large-shard")
+	o.overload.addFlags(flags)
 	flags.BoolVar(&o.keepsData, "keep-data", false, "keep the cluster's directory, which is under TMPDIR")
 	return flags
 }

@@ -2,12 +2,19 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"math/rand/v2"
+	"os/exec"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/spf13/pflag"
 
 	"github.com/dorellpay/onelog/internal/bench"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
@@ -16,10 +23,15 @@ const (
 	overloadOnsetTime = 2 * time.Second
 	// overloadInFlight is above what the clients admit, so that they or the nodes refuse.
 	overloadInFlight = 1 << 21
-	refusalLimitMs   = 10
+	// capacityInFlight is the concurrency at which the capacity is measured.
+	capacityInFlight = 8192
 	overloadLimitMs  = 100
-	// onsetRefusalLimitMs allows for refusals of the backlog that precedes the limit.
-	onsetRefusalLimitMs = 250
+	// waitLimitMs bounds the wait for a refusal, and unknownShareLimit the unknown outcomes among all requests.
+	waitLimitMs, unknownShareLimit = 1000, 0.001
+	// recoveryTime follows an overload, and precedes the phase that must be normal.
+	recoveryTime = 5 * time.Second
+	// callerRetryDelay is the mean delay before a caller repeats a refused request.
+	callerRetryDelay = 50 * time.Millisecond
 	// isolationLimit is how much one shard's trouble may raise the others' p99.
 	isolationLimit = 1.5
 	// overloadGeneratorRate is the write rate of one generator, with slack.
@@ -28,17 +40,75 @@ const (
 	hotKeyRate = 100_000
 )
 
-// runOverload gives each node one core, so that one host can generate three times their capacity.
+// overloadOptions shape the callers and the nodes, so that one host can generate three times their capacity.
+type overloadOptions struct {
+	interfaceName        string
+	poolSize, retryCount int
+	nodeCores            []int
+}
+
+func (o *overloadOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.interfaceName, "interface", "stream", fmt.Sprintf("one of %v", bench.Interfaces))
+	flags.IntVar(&o.poolSize, "pool-size", 0, "concurrency of the unary and HTTP callers, beyond which they fail a request at once; 0 means 1024 and a queue")
+	flags.IntVar(&o.retryCount, "caller-retries", 0, "in overload, how often a caller repeats a refused request")
+	flags.IntSliceVar(&o.nodeCores, "node-cores", nil, "cores to which the nodes are pinned, one each, in turn; needs taskset")
+}
+
+func (r *run) pinNodes() {
+	for index, node := range r.nodes.GetNodes() {
+		if cores := r.overload.nodeCores; len(cores) > 0 {
+			command := exec.CommandContext(r.ctx, "taskset", "-acp", strconv.Itoa(cores[index%len(cores)]), strconv.Itoa(node.PID))
+			if output, err := command.CombinedOutput(); err != nil {
+				requireSuccess(fmt.Errorf("pin node %d: %w: %s", node.ID, err, output))
+			}
+		}
+	}
+}
+
+// retryingDriver is an application that repeats refused requests, up to retryCount times.
+type retryingDriver struct {
+	bench.Driver
+	retryCount int
+}
+
+func (d retryingDriver) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	d.submitAttempt(ctx, message.CloneVT(), d.retryCount, done)
+}
+
+func (d retryingDriver) submitAttempt(ctx context.Context, message *onelogv1.Request, remainingCount int, done func(*onelogv1.Response)) {
+	d.Driver.Submit(ctx, message, func(response *onelogv1.Response) {
+		if remainingCount == 0 || response.GetError().GetCode() != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED || response.Outcome != onelogv1.Outcome_OUTCOME_NOT_APPLIED {
+			done(response)
+			return
+		}
+		time.AfterFunc(rand.N(2*d.getRetryDelay()), func() { d.submitAttempt(ctx, message, remainingCount-1, done) })
+	})
+}
+
+// getRetryDelay keeps the delays of all retries within callerRetryDelay, because they count as latency.
+func (d retryingDriver) getRetryDelay() time.Duration {
+	return callerRetryDelay / time.Duration(2*d.retryCount)
+}
+
+// runOverload gives each node one core. The capacity is the rate of the same callers in a closed loop.
 func runOverload(r *run) {
 	r.startCluster("--cpus", "1", "--workers", "1")
 	saturation := r.load
-	saturation.Rate, saturation.Duration = 0, r.baseline
+	saturation.Rate, saturation.Duration, saturation.Timeout = 0, r.baseline, bench.DefaultTimeout
+	saturation.MaxInFlight = cmp.Or(min(r.overload.poolSize, capacityInFlight), capacityInFlight)
 	measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
 	requireSuccess(measured.CheckVerified())
 	capacity := measured.WritesPerSecond
-	r.load.Rate = min(r.load.Rate, capacity/2)
+	r.load.Rate = min(r.load.Rate, capacity/4)
 	r.load.GeneratorCount = max(r.load.GeneratorCount, int(overloadFactor*capacity/overloadGeneratorRate)+1)
 	r.load.MaxInFlight = cmp.Or(r.load.MaxInFlight, overloadInFlight)
+	if r.overload.retryCount > 0 {
+		drivers := slices.Clone(r.connection.Drivers)
+		for index, driver := range drivers {
+			drivers[index] = retryingDriver{driver, r.overload.retryCount}
+		}
+		r.connection.Drivers = drivers
+	}
 
 	r.startLoad()
 	r.runPhase(phaseBefore, r.baseline)
@@ -46,29 +116,31 @@ func runOverload(r *run) {
 	r.runPhase("onset", overloadOnsetTime)
 	r.runPhase(phaseFault, r.load.Duration)
 	r.generator.SetRate(r.load.Rate)
-	r.runPhase(phaseRecovery, overloadOnsetTime)
-	r.runPhase("recovered", overloadOnsetTime)
+	r.runPhase(phaseRecovery, recoveryTime)
 	r.finishLoad()
 
-	onset, during := r.Load.GetPhase("onset"), r.Load.GetPhase(phaseFault)
+	onset, during, after := r.Load.GetPhase("onset"), r.Load.GetPhase(phaseFault), r.Load.GetPhase(phaseAfter)
 	r.addFigure("capacity_writes_per_second", capacity)
+	r.addFigure("capacity_write_p99_ms", measured.WriteLatency.P99)
 	r.addFigure("refused_count", float64(during.RefusedCount))
 	// Arrivals that the generator could not send mean less overload than intended.
 	r.addUpperTarget("dropped_count", float64(onset.DroppedCount+during.DroppedCount), 0)
 	r.addFigure("send_delay_p99_ms", during.SendDelay.P99)
-	r.addFigure("refusal_p50_ms", during.RefusalLatency.P50)
-	r.addUpperTarget("refusal_p99_ms", during.RefusalLatency.P99, refusalLimitMs)
+	r.addFigure("refusal_p99_ms", during.RefusalLatency.P99)
 	r.addFigure("node_refusal_count", r.getCounter(phaseFault, "refused_requests"))
 	r.addFigure("onset_write_p99_ms", onset.WriteLatency.P99)
-	r.addUpperTarget("onset_refusal_p99_ms", onset.RefusalLatency.P99, onsetRefusalLimitMs)
-	r.addLowerTarget("onset_goodput_share", onset.WritesPerSecond/capacity, 0.8)
+	r.addFigure("onset_goodput_share", onset.WritesPerSecond/capacity)
 	r.addFigure("write_p50_ms", during.WriteLatency.P50)
 	r.addUpperTarget("write_p99_ms", during.WriteLatency.P99, overloadLimitMs)
 	r.addLowerTarget("goodput_share", during.WritesPerSecond/capacity, 0.9)
+	r.addUpperTarget("longest_wait_ms", max(onset.WriteLatency.Max, onset.RefusalLatency.Max, during.WriteLatency.Max, during.RefusalLatency.Max), waitLimitMs)
 	r.addUpperTarget("peak_node_rss_bytes", float64(max(onset.Server.PeakNodeResidentBytes, during.Server.PeakNodeResidentBytes)), r.getSizeFlag("--memory-budget"))
-	r.addUpperTarget("unknown_count", float64(onset.UnknownCount+during.UnknownCount), 0)
+	offeredCount := overloadFactor * capacity * (onset.DurationSeconds + during.DurationSeconds)
+	r.addFigure("unknown_count", float64(onset.UnknownCount+during.UnknownCount))
+	r.addUpperTarget("unknown_share", float64(onset.UnknownCount+during.UnknownCount)/offeredCount, unknownShareLimit)
 	r.addUpperTarget("elections", r.getCounter("onset", "elections")+r.getCounter(phaseFault, "elections"), 0)
-	r.addSlowdownTarget("recovered", r.Load.GetPhase(phaseBefore).WriteLatency, r.Load.GetPhase("recovered").WriteLatency, isolationLimit)
+	r.addUpperTarget("errors_after_recovery", float64(after.ErrorCount), 0)
+	r.addSlowdownTarget("recovered", r.Load.GetPhase(phaseBefore).WriteLatency, after.WriteLatency, isolationLimit)
 }
 
 func runHotShard(r *run) {

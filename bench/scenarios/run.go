@@ -107,6 +107,7 @@ func (r *run) startCluster(serverArguments ...string) {
 	}
 	r.cluster.ServerArguments = slices.Concat([]string{"--replacement-delay", "24h"}, serverArguments, r.cluster.ServerArguments)
 	r.nodes = requireValue(devcluster.Start(r.ctx, r.cluster))
+	r.pinNodes()
 	r.connection = r.connectClients(r.clientCount)
 	requireSuccess(r.connection.MonitorNodes(r.nodes.GetFilePath()))
 }
@@ -117,7 +118,11 @@ func (r *run) connectClients(count int) *bench.Connection {
 		Endpoints: r.nodes.GetEndpoints(), ClusterID: r.nodes.GetShape().ClusterID,
 		TLS: r.nodes.GetDialer().TLS, MaxOutstandingBytes: router.DefaultMaxOutstandingBytes,
 	}
-	connection := requireValue(bench.Connect(r.ctx, bench.ConnectOptions{Client: config, Interface: "stream", ClientCount: count, Timeout: r.stepTimeout}))
+	options := bench.ConnectOptions{Client: config, Interface: r.overload.interfaceName, ClientCount: count, PoolSize: r.overload.poolSize, Timeout: r.stepTimeout}
+	if options.Interface != "stream" {
+		options.ClientCount = 1
+	}
+	connection := requireValue(bench.Connect(r.ctx, options))
 	r.connections = append(r.connections, connection)
 	return connection
 }

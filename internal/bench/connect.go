@@ -30,8 +30,8 @@ const (
 	maxOutstandingBytes = 1 << 30
 	maxClientCount      = 100_000
 	connectConcurrency  = 32
-	// blockingWorkerCount is the concurrency of the unary and HTTP interfaces.
-	blockingWorkerCount = 1024
+	// defaultWorkerCount is the concurrency of the unary and HTTP interfaces.
+	defaultWorkerCount = 1024
 )
 
 // Interfaces lists the values of ConnectOptions.Interface, the default first.
@@ -44,6 +44,8 @@ type ConnectOptions struct {
 	Interface string
 	// ClientCount is the number of separate Go clients, for the stream interface.
 	ClientCount int
+	// PoolSize, unless 0, is the concurrency of the unary and HTTP interfaces. A request then fails at once if all are busy.
+	PoolSize int
 	// Timeout bounds each step of connecting, with its retries. 0 means DefaultTimeout.
 	Timeout time.Duration
 }
@@ -117,7 +119,8 @@ func (c *Connection) connectDrivers(ctx context.Context, options ConnectOptions)
 		c.Drivers = clients
 	}
 	if execute != nil {
-		driver := NewWorkerDriver(blockingWorkerCount, execute)
+		driver := NewWorkerDriver(cmp.Or(options.PoolSize, defaultWorkerCount), execute)
+		driver.maxPendingCount = int64(options.PoolSize)
 		c.Drivers, c.closers = []Driver{driver}, append(c.closers, driver.Close)
 	}
 	return err

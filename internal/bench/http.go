@@ -35,7 +35,7 @@ func (c *Connection) connectHTTP(ctx context.Context, options ConnectOptions) (E
 	if c.dialer.TLS != nil {
 		scheme = "https://"
 	}
-	transport := &http.Transport{TLSClientConfig: c.dialer.TLS, MaxIdleConnsPerHost: blockingWorkerCount, DisableCompression: true}
+	transport := &http.Transport{TLSClientConfig: c.dialer.TLS, MaxIdleConnsPerHost: max(defaultWorkerCount, options.PoolSize), DisableCompression: true}
 	c.closers = append(c.closers, transport.CloseIdleConnections)
 	return newRetryingExecute(len(topology.Nodes), func(ctx context.Context, nodeIndex int, message *onelogv1.Request, identity *onelogv1.Idempotency) *onelogv1.Response {
 		response, err := sendHTTP(ctx, transport, scheme+topology.Nodes[nodeIndex].HttpAddress, message, identity)

@@ -1,9 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -23,6 +24,9 @@ type workerTask struct {
 type WorkerDriver struct {
 	tasks   chan workerTask
 	workers sync.WaitGroup
+	// maxPendingCount, unless 0, bounds pendingCount, which counts the requests that wait or run.
+	maxPendingCount int64
+	pendingCount    atomic.Int64
 }
 
 // NewWorkerDriver starts workerCount goroutines that call execute.
@@ -31,11 +35,14 @@ func NewWorkerDriver(workerCount int, execute Execute) *WorkerDriver {
 	for range workerCount {
 		d.workers.Go(func() {
 			for task := range d.tasks {
+				var response *onelogv1.Response
 				if err := task.ctx.Err(); err != nil {
-					task.done(NewFailure(request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, err))
+					response = NewFailure(request.NotApplied, onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, err)
 				} else {
-					task.done(execute(task.ctx, task.message))
+					response = execute(task.ctx, task.message)
 				}
+				d.pendingCount.Add(-1)
+				task.done(response)
 			}
 		})
 	}
@@ -44,11 +51,12 @@ func NewWorkerDriver(workerCount int, execute Execute) *WorkerDriver {
 
 // Submit implements Driver.
 func (d *WorkerDriver) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
-	select {
-	case d.tasks <- workerTask{ctx, message.CloneVT(), done}:
-	default:
-		done(request.NewRefusal(0, request.NewRefusalError(request.ReasonClientBacklog, fmt.Sprintf("%d requests wait for a worker", cap(d.tasks)))))
+	if d.pendingCount.Add(1) > cmp.Or(d.maxPendingCount, int64(cap(d.tasks))) {
+		d.pendingCount.Add(-1)
+		done(request.NewRefusal(0, request.NewRefusalError(request.ReasonClientBacklog, "too many requests wait for a worker")))
+		return
 	}
+	d.tasks <- workerTask{ctx, message.CloneVT(), done}
 }
 
 // Close stops the workers. No request may be in flight.

@@ -171,10 +171,15 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 // confirmLeader follows a response to an attempt of the search.
 func (s *shard) confirmLeader(source *link, response *onelogv1.Response, now time.Duration) {
 	failure := response.GetError()
-	if failure == nil || failure.Reason == request.ReasonThrottled || failure.Reason == request.ReasonReadFailed ||
+	if failure == nil || failure.Reason == request.ReasonThrottled || concernsOnlyItsCall(failure) ||
 		!request.IsTransient(response) && failure.Code != onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 		s.adoptLeader(source, now)
 	}
+}
+
+// concernsOnlyItsCall reports whether a transient failure comes from the leader, and is about the call's own keys.
+func concernsOnlyItsCall(failure *onelogv1.Error) bool {
+	return failure.Reason == request.ReasonReadFailed || failure.Reason == request.ReasonKeyLocked || failure.Reason == request.ReasonParticipantFailed
 }
 
 // handleRefusal updates the route after source could not serve a call. It returns nil, or the node to which

@@ -280,12 +280,11 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		// The source still leads and serves reads.
 		s.throttledRefusal, s.nextWriteAt = response, now+throttledWriteInterval
 	default:
-		// A failed read concerns only this call's keys.
-		if response.Error.Reason != request.ReasonReadFailed {
+		if !concernsOnlyItsCall(response.Error) {
 			hinted = s.handleRefusal(a, source, response.Error.LeaderNodeId, now)
 		}
 		// The search has a backoff of its own.
-		if c.failureCount >= immediateRetryCount && (!a.isSearch || c.acceptsFollower) {
+		if c.failureCount >= immediateRetryCount && (!a.isSearch || c.acceptsFollower || concernsOnlyItsCall(response.Error)) {
 			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
 		}
 		c.failureCount++
