@@ -1,7 +1,7 @@
 ---
 kind: decision
 area: client
-status: current
+status: superseded by small-client
 ---
 # Client failover without retry storms
 

@@ -44,11 +44,4 @@ The client also linked Raft's messages, through the record codec's use of packag
 
 ## What remains
 
-No mechanism was deleted. Nodes of `9b471f3` push nothing, forwarding nodes do not subscribe, and the router's tests require a failover from nodes that push nothing.
-
-- A write at the fault still probes once its leader is unusable, as the last two rows show. To wait for the push instead, the client must first notice a silent
-  second connection, or the loss of two nodes exceeds the limit of 400 ms.
-- Once no upgrade starts from `9b471f3`, and forwarders subscribe: delete disputes, shared probe turns, `guessSuccessor`, the probes' latency estimates, and
-  then `probe_shard_id`. The fallback becomes the one timeout of the protocol page, which no client implements yet.
-- The Go client still fetches the routing over gRPC, whose response header lets it detect a copy of a node. `ResponseBatch.routing` has no such check.
-- Relays need a replacement before they go: a client that alone cannot reach the leader gets no push that helps.
+[A later change](small-client.md) deleted the probes, and made the second connection the likely successor.

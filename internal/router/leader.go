@@ -142,7 +142,8 @@ func (s *shard) getSearchTime(c *call) *time.Duration {
 // takeSearchTurn returns the node that gets c as the next attempt of the search, or nil.
 func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 	searchAt := s.getSearchTime(c)
-	if now < *searchAt {
+	// An attempt that is unanswered at the deadline would make the outcome unknown.
+	if now < *searchAt || c.failureCount > 0 && c.deadline != 0 && c.deadline-now < minRetryDelay {
 		return nil
 	}
 	*searchAt = now + getBackoff(s.searchCount, min(max(maxRetryDelay, time.Duration(s.searchCount)*minRetryDelay), maxSearchDelay))

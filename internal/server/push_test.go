@@ -82,7 +82,8 @@ func TestPush_SendsNothingWithoutASubscription(t *testing.T) {
 		time.Sleep(time.Second)
 		client.sendParts(pingFrame)
 		batch, _ := client.readFrame()
-		require.Zero(t, batch.SizeVT())
+		require.Empty(t, batch.Leaders)
+		require.Nil(t, batch.Routing)
 	})
 }
 
