@@ -18,10 +18,11 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | backup | [Resuming a restore](restore.md) | current |
 | client | [Batching requests on client streams](client-batching.md) | current |
 | client | [The data path retries until the caller's deadline](client-deadlines.md) | current |
-| client | [Client failover without retry storms](client-failover.md) | current |
+| client | [Client failover without retry storms](client-failover.md) | superseded by [small-client](small-client.md) |
 | client | [The framed client protocol](client-protocol.md) | current |
 | client | [HTTP identities, conditions and hosts](http-semantics.md) | current |
 | client | [Nodes push leaders](pushed-leaders.md) | current |
+| client | [A client without probes, limiters or saturation detectors](small-client.md) | current |
 | commands | [Deadlines of the admin client](admin-deadlines.md) | current |
 | commands | [Outcomes and files of commands](command-outcomes.md) | current |
 | consensus | [Failover in 400 ms](failover.md) | current |

@@ -1,7 +1,7 @@
 ---
 kind: decision
 area: client
-status: superseded by small-client
+status: current
 ---
 # Client failover without retry storms
 

@@ -2,6 +2,7 @@
 kind: decision
 area: client
 status: current
+supersedes: [client-failover.md]
 ---
 # A client without probes, limiters or saturation detectors
 
