@@ -180,7 +180,7 @@ func (s *shard) confirmLeader(source *link, response *onelogv1.Response, now tim
 
 // concernsOnlyItsCall reports whether a transient failure comes from the leader, and is about the call's own keys.
 func concernsOnlyItsCall(failure *onelogv1.Error) bool {
-	return failure.Reason == request.ReasonReadFailed
+	return failure.Reason == request.ReasonReadFailed || failure.Reason == request.ReasonKeyLocked || failure.Reason == request.ReasonParticipantFailed
 }
 
 // handleRefusal updates the route after source could not serve a call. It returns nil, or the node to which
