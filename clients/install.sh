@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Usage: clients/install.sh python|node|java DIRECTORY
+#
+# Builds a copy of one library into its package, and installs that in DIRECTORY/LANGUAGE with its test programs and its
+# example. "DIRECTORY/LANGUAGE/run PROGRAM ARGUMENT..." starts one, and "DIRECTORY/LANGUAGE/lint" runs the linter and the
+# type checker. Python and Java use only Debian's packages, which .ci/run lists.
+set -euo pipefail
+readonly language=$1
+repository=$(realpath "$(dirname "$0")/..")
+output=$(realpath -m "$2/$language")
+source=$output/clients/$language
+mkdir -p "$source" "$output/proto/onelog" "$output/programs"
+cp -r "$repository/proto/onelog/v1" "$output/proto/onelog"
+cd "$repository/clients/$language"
+git ls-files -z --cached --others --exclude-standard | xargs -0 cp -L --recursive --parents --target-directory="$source"
+cd "$source"
+
+write_script() {
+  printf '#!/usr/bin/env bash\nset -euo pipefail\ncd %q\n%s\n' "$2" "$3" >"$output/$1"
+  chmod +x "$output/$1"
+}
+
+# shellcheck disable=SC2016 # The scripts expand their own arguments.
+case $language in
+python)
+  python=${PYTHON:-/usr/bin/python3}
+  "$python" -m build --no-isolation
+  "$python" -m pip install --quiet --no-deps --no-index --target "$output/programs" dist/*.whl
+  cp tests/*.py examples/*.py "$output/programs"
+  write_script run "$output/programs" "exec '$python'"' -W error::ResourceWarning "$1.py" "${@:2}"'
+  write_script lint "$source" "'$python' -m flake8 src tests examples setup.py
+cd ../../programs && mypy --strict --cache-dir=/dev/null --config-file ../clients/python/pyproject.toml onelog ./*.py"
+  ;;
+*)
+  echo "the language is '$language', expected python, node or java" >&2
+  exit 2
+  ;;
+esac

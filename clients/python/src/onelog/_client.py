@@ -1,0 +1,236 @@
+"""The asyncio client, and the synchronous client that runs the same router in a thread."""
+
+import asyncio
+import functools
+import os
+import ssl
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from . import _requests
+from ._call import Call
+from ._discovery import wait_for_routing
+from ._framing import get_dial_arguments
+from ._requests import Plan
+from ._router import CLOSED_ERROR, Router
+from .v1 import kv_pb2 as kv
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+async def _connect_router(
+    endpoints: str | Sequence[str], cluster_id: int | None, tls: ssl.SSLContext | None, timeout: float
+) -> Router:
+    addresses = [address.strip() for address in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
+    cluster_id = int(cluster_id or os.environ.get("ONELOG_CLUSTER_ID") or 0)
+    for address in addresses:
+        get_dial_arguments(address, tls)
+    if len(addresses) != 1 and not (addresses and cluster_id):
+        raise ValueError(f"got {len(addresses)} endpoints, expected one, or several and cluster_id")
+    if tls:
+        tls.set_alpn_protocols(["h2"])
+    return Router(await wait_for_routing(addresses, cluster_id, tls, timeout), addresses, tls)
+
+
+def _bind_async(plan: Callable[P, Plan[T]]) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    @functools.wraps(plan)
+    async def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await client._execute_plan(plan(*args, **kwargs))
+    return method
+
+
+def _bind_async_pages(
+    plan_pages: Callable[P, Iterator[Plan[list[T]]]]
+) -> Callable[Concatenate["AsyncClient", P], AsyncIterator[T]]:
+    @functools.wraps(plan_pages)
+    async def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncIterator[T]:
+        for plan in plan_pages(*args, **kwargs):
+            for item in await client._execute_plan(plan):
+                yield item
+    return method
+
+
+def _bind(plan: Callable[P, Plan[T]]) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(plan)
+    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return client._execute_plan(plan(*args, **kwargs))
+    return method
+
+
+def _bind_pages(plan_pages: Callable[P, Iterator[Plan[list[T]]]]) -> Callable[Concatenate["Client", P], Iterator[T]]:
+    @functools.wraps(plan_pages)
+    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
+        for plan in plan_pages(*args, **kwargs):
+            yield from client._execute_plan(plan)
+    return method
+
+
+class AsyncClient:
+    """A connection to one cluster, for the tasks of one event loop. A cancelled write has an unknown outcome."""
+
+    def __init__(self, router: Router, timeout: float) -> None:
+        """Use connect."""
+        self._router, self._timeout, self._loop = router, timeout, asyncio.get_running_loop()
+
+    @classmethod
+    async def connect(
+        cls, endpoints: str | Sequence[str], *, cluster_id: int | None = None, tls: ssl.SSLContext | None = None,
+        timeout: float = 30,
+    ) -> "AsyncClient":
+        """Takes the arguments of Client.connect."""
+        return cls(await _connect_router(endpoints, cluster_id, tls, timeout), timeout)
+
+    async def close(self) -> None:
+        """Ends all unanswered calls, as not applied or unknown, and closes the connections."""
+        self._router.close()
+        await asyncio.sleep(0)
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def _execute_plan(self, plan: Plan[T]) -> T:
+        request, timeout, decode = plan
+        future: asyncio.Future[kv.Response] = self._loop.create_future()
+        if asyncio.get_running_loop() is not self._loop:
+            raise RuntimeError("the client belongs to another event loop")
+
+        def set_response(response: kv.Response) -> None:
+            if not future.done():
+                future.set_result(response)
+
+        call = Call(request, self._timeout if timeout is None else timeout, set_response)
+        self._router.start_call(call)
+        try:
+            return decode(await future)
+        except asyncio.CancelledError:
+            self._router.cancel_call(call)
+            raise
+
+    get = _bind_async(_requests.get)
+    put = _bind_async(_requests.put)
+    delete = _bind_async(_requests.delete)
+    increment = _bind_async(_requests.increment)
+    append = _bind_async(_requests.append)
+    transact = _bind_async(_requests.transact)
+    resolve = _bind_async(_requests.resolve)
+    scan = _bind_async_pages(_requests.scan)
+
+
+class _RouterThread:
+    """Runs a router on an event loop of its own."""
+
+    def __init__(self, connect_router: Coroutine[Any, Any, Router]) -> None:
+        self._loop, self._lock = asyncio.new_event_loop(), threading.Lock()
+        self._submitted: list[Call] = []
+        self._is_closed = False
+        try:
+            # This thread may be running an event loop of the caller.
+            self._thread = threading.Thread(target=self._run_loop, name="onelog", daemon=True)
+            self._thread.start()
+            self.router = asyncio.run_coroutine_threadsafe(connect_router, self._loop).result()
+        except BaseException:
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            raise
+
+    def _run_loop(self) -> None:
+        self._loop.run_forever()
+        tasks = asyncio.all_tasks(self._loop)
+        for task in tasks:
+            task.cancel()
+        self._loop.run_until_complete(asyncio.wait(tasks) if tasks else asyncio.sleep(0))
+        self._loop.close()
+
+    def submit_call(self, call: Call) -> None:
+        with self._lock:
+            if self._is_closed:
+                return call.on_done(kv.Response(outcome=kv.OUTCOME_NOT_APPLIED, error=CLOSED_ERROR))
+            self._submitted.append(call)
+            if len(self._submitted) == 1:
+                self._loop.call_soon_threadsafe(self._start_calls)
+
+    def _start_calls(self) -> None:
+        with self._lock:
+            calls, self._submitted = self._submitted, []
+        for call in calls:
+            self.router.start_call(call)
+
+    def close(self) -> None:
+        with self._lock:
+            if not self._is_closed:
+                self._is_closed = True
+                self._loop.call_soon_threadsafe(self.router.close)
+                self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+
+
+class Client:
+    """A connection to one cluster. Share one among all threads. After a fork, it connects again."""
+
+    def __init__(self, start_thread: Callable[[int | None], _RouterThread], timeout: float) -> None:
+        """Use connect."""
+        self._start_thread, self._timeout = start_thread, timeout
+        thread = start_thread(None)
+        self._cluster_id = thread.router.cluster_id
+        # A child process needs its own thread, sockets and session identity. Both are indexed by process ID.
+        self._threads = {os.getpid(): thread}
+        self._start_locks: dict[int, threading.Lock] = {}
+
+    @classmethod
+    def connect(
+        cls, endpoints: str | Sequence[str], *, cluster_id: int | None = None, tls: ssl.SSLContext | None = None,
+        timeout: float = 30,
+    ) -> "Client":
+        """Fetches the cluster's routing, or raises ConnectionError.
+
+        endpoints has the client addresses of some nodes, as a sequence or separated by commas. Several require
+        cluster_id, which defaults to the environment variable ONELOG_CLUSTER_ID. tls has the cluster's CA and the
+        client's certificate. timeout, in seconds, bounds this call, and is the default for all others.
+        """
+        return cls(lambda known_id: _RouterThread(_connect_router(endpoints, known_id or cluster_id, tls, timeout)),
+                   timeout)
+
+    def close(self) -> None:
+        """Ends all unanswered calls, as not applied or unknown, and closes the connections."""
+        if thread := self._threads.get(os.getpid()):
+            thread.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _get_thread(self) -> _RouterThread:
+        process_id = os.getpid()
+        if process_id not in self._threads:
+            with self._start_locks.setdefault(process_id, threading.Lock()):
+                if process_id not in self._threads:
+                    self._threads[process_id] = self._start_thread(self._cluster_id)
+        return self._threads[process_id]
+
+    def _execute_plan(self, plan: Plan[T]) -> T:
+        request, timeout, decode = plan
+        responses, is_done = [], threading.Lock()
+        is_done.acquire()
+
+        def set_response(response: kv.Response) -> None:
+            responses.append(response)
+            is_done.release()
+
+        self._get_thread().submit_call(Call(request, self._timeout if timeout is None else timeout, set_response))
+        is_done.acquire()
+        return decode(responses[0])
+
+    get = _bind(_requests.get)
+    put = _bind(_requests.put)
+    delete = _bind(_requests.delete)
+    increment = _bind(_requests.increment)
+    append = _bind(_requests.append)
+    transact = _bind(_requests.transact)
+    resolve = _bind(_requests.resolve)
+    scan = _bind_pages(_requests.scan)

@@ -1,0 +1,204 @@
+"""One connection to a node."""
+
+import asyncio
+import itertools
+import math
+import random
+import ssl
+import time
+from typing import Protocol, cast
+
+from google.protobuf.message import DecodeError
+
+from ._call import Call
+from ._framing import FINAL_FLAG, HEADER, encode_preamble, get_dial_arguments
+from .v1 import kv_pb2 as kv
+
+# Silence is counted in ticks of the router, so that a pause of this process does not count.
+TICK_INTERVAL = 0.01
+_SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 20, 50, 100
+# With 128 operations in each request, a batch then stays within the node's limits.
+_MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
+_SHED_BATCH_INTERVAL, _SHED_LIFETIME = 0.01, 1.0
+
+
+class Node:
+    """A member of the cluster. After a failed connection, it is not dialed before redial_time."""
+
+    def __init__(self, node_id: int, address: str) -> None:
+        self.id, self.address = node_id, address
+        self.connection: Connection | None = None
+        self.failure_count, self.redial_time = 0, -math.inf
+
+    def is_usable(self, now: float) -> bool:
+        return self.connection.silent_ticks < _SUSPECT_TICKS if self.connection else now >= self.redial_time
+
+
+class Listener(Protocol):
+    def handle_batch(self, connection: "Connection", batch: kv.ResponseBatch) -> None:
+        """Takes the responses out of connection.sent."""
+
+    def handle_loss(self, connection: "Connection", calls: list[Call], message: str) -> None:
+        """Takes calls that the connection has given up."""
+
+
+class Connection(asyncio.Protocol):
+    """Batches the attempts for one node. An attempt moves from queued to sent, and leaves with its response."""
+
+    def __init__(self, listener: Listener, node: Node, cluster_id: int, tls: ssl.SSLContext | None) -> None:
+        self.node = node
+        self.queued: dict[int, Call] = {}
+        self.sent: dict[int, Call] = {}
+        # is_ready is set by the answer to the first ping, and is_awaiting while the node owes an answer.
+        self.is_ready, self.is_awaiting, self.is_closed, self.silent_ticks = False, True, False, 0
+        self._listener, self._cluster_id, self._loop = listener, cluster_id, asyncio.get_running_loop()
+        self._transport: asyncio.Transport | None = None
+        self._input = bytearray()
+        self._is_flush_scheduled = self._is_writing_paused = False
+        # Both pairs are indexed by is_read.
+        self._shed_permilles, self._shed_counts = (0, 0), [0, 0]
+        self._receive_time = self._next_flush_time = 0.0
+        self._dial_task = self._loop.create_task(self._dial(tls))
+
+    async def _dial(self, tls: ssl.SSLContext | None) -> None:
+        try:
+            await self._loop.create_connection(lambda: self, **get_dial_arguments(self.node.address, tls))
+        except (OSError, ValueError) as error:
+            self.close(str(error))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport, self.silent_ticks = cast(asyncio.Transport, transport), 0
+        if self.is_closed:
+            self._transport.abort()
+            return
+        self._transport.write(encode_preamble(self._cluster_id))
+        self.send_batch(kv.RequestBatch(subscribe_to_leaders=True))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.close(str(error or "the node has closed the connection"))
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._schedule_flush()
+
+    def shed_call(self, call: Call, now: float) -> bool:
+        """Reports whether a new call is among those that the node has asked not to get, and counts it."""
+        permille = self._shed_permilles[call.is_read]
+        if not permille or (not self.sent and now - self._receive_time > _SHED_LIFETIME):
+            return False
+        is_shed = random.randrange(1000) < permille
+        self._shed_counts[call.is_read] += is_shed
+        return is_shed
+
+    def is_shedding(self) -> bool:
+        return any(self._shed_permilles)
+
+    def add_call(self, call: Call) -> None:
+        call.connection, self.queued[call.request_id] = self, call
+        if not self._is_flush_scheduled:
+            self._schedule_flush()
+
+    def remove_call(self, call: Call) -> None:
+        """Abandons the call's attempt. A later response to it is ignored."""
+        call.connection = None
+        if not self.queued.pop(call.request_id, None) and self.sent.pop(call.request_id, None) and not call.is_read:
+            call.is_unknown = True
+
+    def _schedule_flush(self) -> None:
+        if self.is_ready and self.queued and not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            if self.is_shedding():
+                self._loop.call_later(self._next_flush_time - time.monotonic(), self._flush)
+            else:
+                self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._is_flush_scheduled, now = False, time.monotonic()
+        self._next_flush_time = now + _SHED_BATCH_INTERVAL
+        while self.queued and not self._is_writing_paused:
+            requests, size = [], 0
+            for call in list(itertools.islice(self.queued.values(), _MAX_BATCH_COUNT)):
+                self.sent[call.request_id] = self.queued.pop(call.request_id)
+                request = call.request
+                request.id, request.timeout_ms = call.request_id, max(math.ceil((call.deadline - now) * 1000), 1)
+                if call.has_key and (age := call.get_age(now)) >= 1:
+                    request.call_age_ms = int(min(age * 1000, 2**32 - 1))
+                requests.append(request)
+                size += call.size
+                if size >= _MAX_BATCH_SIZE:
+                    break
+            self.send_batch(kv.RequestBatch(requests=requests, disable_forwarding=True), now)
+
+    def send_batch(self, batch: kv.RequestBatch, now: float | None = None) -> None:
+        assert self._transport
+        batch.sent_at_ms = int((now or time.monotonic()) * 1000) + 1
+        if any(self._shed_counts):
+            (batch.shed_write_count, batch.shed_read_count), self._shed_counts = self._shed_counts, [0, 0]
+        body = batch.SerializeToString()
+        self.is_awaiting = True
+        self._transport.write(HEADER.pack(len(body)) + body)
+
+    def data_received(self, data: bytes) -> None:
+        buffer, self.silent_ticks = self._input, 0
+        buffer += data
+        while len(buffer) >= HEADER.size and not self.is_closed:
+            (header,) = HEADER.unpack_from(buffer)
+            end = HEADER.size + (header & ~FINAL_FLAG)
+            if len(buffer) < end:
+                return
+            body = bytes(buffer[HEADER.size:end])
+            del buffer[:end]
+            if header & FINAL_FLAG:
+                # The node has executed none of the unanswered requests.
+                self.queued, self.sent = self.sent | self.queued, {}
+                return self.close(body.decode(errors="replace") or "the node has ended the connection")
+            try:
+                batch = kv.ResponseBatch.FromString(body)
+            except DecodeError as error:
+                return self.close(str(error))
+            self._handle_batch(batch)
+
+    def _handle_batch(self, batch: kv.ResponseBatch) -> None:
+        if batch.node_id not in (0, self.node.id):
+            return self.close(f"it belongs to node {batch.node_id}, expected node {self.node.id}")
+        self._receive_time = time.monotonic()
+        self._shed_permilles = batch.shed_write_permille, batch.shed_read_permille
+        if self.node.connection is self and batch.draining:
+            assert self._transport
+            self._transport.write(HEADER.pack(FINAL_FLAG))
+            self._detach(list(self.queued.values()), "the node is stopping")
+        elif self.node.connection is self and not self.is_ready:
+            self.is_ready, self.node.failure_count = True, 0
+            self._schedule_flush()
+        self._listener.handle_batch(self, batch)
+        self.is_awaiting = bool(self.sent) or not self.is_ready
+
+    def check_silence(self) -> None:
+        """Counts one tick. The timeout of a handshake doubles after each failure."""
+        self.silent_ticks += self.is_awaiting
+        if self.silent_ticks == _PING_TICKS and self.is_ready:
+            self.send_batch(kv.RequestBatch())
+        elif self.silent_ticks >= _SILENCE_TICKS << (0 if self._transport else min(self.node.failure_count, 3)):
+            self.close("the node does not answer")
+
+    def close(self, message: str) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            if self._transport:
+                self._transport.abort()
+            else:
+                self._dial_task.cancel()
+            self._detach([*self.sent.values(), *self.queued.values()], message)
+
+    def _detach(self, calls: list[Call], message: str) -> None:
+        """Takes no further calls, and returns calls to the listener."""
+        node, self.is_ready = self.node, False
+        if node.connection is self:
+            node.redial_time = time.monotonic() + random.uniform(0.5, 1) * 0.1 * 2 ** min(node.failure_count, 3)
+            node.connection, node.failure_count = None, node.failure_count + 1
+        for call in calls:
+            self.remove_call(call)
+        self._listener.handle_loss(self, calls, f"{node.address}: {message}")

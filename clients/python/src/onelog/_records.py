@@ -1,0 +1,38 @@
+"""Records, and the encoding of their keys."""
+
+from datetime import datetime, timedelta, timezone
+from typing import NamedTuple
+
+from .v1 import kv_pb2 as kv
+
+_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+
+class Record(NamedTuple):
+    """The result of one operation, or one record of a scan."""
+
+    key: str
+    """After an append, the new record's key. Bytes that are not UTF-8 are surrogate escapes, as in file names."""
+    value: bytes
+    """Set by a get or scan."""
+    counter: int
+    """Set by an increment."""
+    version: int
+    """Grows with each change of the key. 0 means absent."""
+    expires_at: datetime | None
+    """Set by a get or scan of a record with a TTL."""
+
+
+def encode_text(text: str | bytes) -> bytes:
+    return text.encode("utf-8", "surrogateescape") if isinstance(text, str) else text
+
+
+def decode_text(encoded: bytes) -> str:
+    return encoded.decode("utf-8", "surrogateescape")
+
+
+def create_record(key: str, result: kv.Result) -> Record:
+    """The result's own key, if it has one, replaces key."""
+    own_key, expires_at_ms = result.key, result.expires_at_ms
+    expires_at = _EPOCH + timedelta(milliseconds=expires_at_ms) if expires_at_ms else None
+    return Record(decode_text(own_key) if own_key else key, result.value, result.counter, result.version, expires_at)

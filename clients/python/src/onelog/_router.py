@@ -1,0 +1,307 @@
+"""The routing table and the retry loop."""
+
+import asyncio
+import itertools
+import math
+import random
+import secrets
+import ssl
+import time
+from collections.abc import Sequence
+
+from ._call import Call, Shard, get_shard_index
+from ._connection import TICK_INTERVAL, Connection, Node
+from ._discovery import find_routing
+from .v1 import kv_pb2 as kv
+
+_MAX_OPERATION_COUNT, _MAX_REQUEST_SIZE = 128, 17 << 18
+_MAX_OUTSTANDING_SIZE, _CALL_OVERHEAD = 128 << 20, 512
+_MIN_REFRESH_INTERVAL, _REFRESH_INTERVAL, _WATCHER_REDIAL_DELAY = 0.5, 60, 10
+# A retry after a refusal for overload costs 10, and a successful request earns 1.
+_RETRY_COST, _INITIAL_RETRY_CREDIT, _MAX_RETRY_CREDIT = 10, 200, 10_000
+_TRANSIENT_CODES = (kv.ERROR_CODE_NOT_LEADER, kv.ERROR_CODE_UNAVAILABLE, kv.ERROR_CODE_TIMEOUT)
+# A refusal with one of these codes holds for all attempts.
+_DEFINITE_CODES = (kv.ERROR_CODE_NOT_INTEGER, kv.ERROR_CODE_OVERFLOW, kv.ERROR_CODE_TOO_LARGE,
+                   kv.ERROR_CODE_IDEMPOTENCY_MISMATCH, kv.ERROR_CODE_CANCELLED)
+CLOSED_ERROR = kv.Error(
+    code=kv.ERROR_CODE_UNAVAILABLE, reason=kv.REFUSAL_REASON_CLIENT_CLOSED, message="the client is closed")
+
+
+def _get_backoff(failure_count: int, limit: float = 0.08) -> float:
+    return random.uniform(0.5, 1) * min(0.01 * (1 << min(failure_count, 5)), limit)
+
+
+class Router:
+    """Implements docs/reference/framed-protocol.md. All methods run on one event loop.
+
+    Invariants:
+    - An unfinished call is in _calls, and either in one connection or in _delayed. It finishes exactly once.
+    - All attempts of a write have one identity. Its expiry changes only while no attempt can have taken effect.
+    - A write for which is_unknown is set never finishes as not applied, except with one of _DEFINITE_CODES.
+    """
+
+    def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
+        self.cluster_id, self._endpoints, self._tls = routing.cluster_id, endpoints, tls
+        self._loop, self._client_id = asyncio.get_running_loop(), secrets.randbelow(2**64 - 1) + 1
+        self._shards = [Shard(shard.node_ids) for shard in routing.shards]
+        self._nodes: dict[int, Node] = {}
+        self._connections: set[Connection] = set()
+        self._calls: set[Call] = set()
+        self._delayed: dict[Call, float] = {}
+        self._request_ids = itertools.count(1)
+        self._outstanding_size, self._retry_credit, self._earliest_deadline = 0, _INITIAL_RETRY_CREDIT, math.inf
+        self._version, self._has_confirmed_time, self._time_offset_ms = -1, False, 0.0
+        self._is_routing_stale, self._refresh_time = False, time.monotonic()
+        self._discovery_task: asyncio.Task[None] | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_closed = False
+        self._adopt_routing(routing)
+
+    def start_call(self, call: Call) -> None:
+        now = time.monotonic()
+        call.shard = shard = self._shards[get_shard_index(call.key, len(self._shards))]
+        self._calls.add(call)
+        self._outstanding_size += call.size + _CALL_OVERHEAD
+        if error := self._refuse_call(call, now):
+            return self._fail_call(call, error)
+        if not call.is_read:
+            if not call.has_key:
+                call.open_session(self._client_id)
+            is_undated = call.has_key and not self._has_confirmed_time
+            call.set_expiry(0 if is_undated else int(call.start_time * 1000 + self._time_offset_ms))
+            if shard.time_epoch:
+                call.set_epoch(shard.time_epoch)
+        if call.deadline < self._earliest_deadline:
+            self._earliest_deadline = call.deadline
+        if not self._timer:
+            self._timer = self._loop.call_later(TICK_INTERVAL, self._run_tick)
+        self._send_attempt(call, now)
+
+    def _refuse_call(self, call: Call, now: float) -> kv.Error | None:
+        if self._is_closed:
+            return CLOSED_ERROR
+        if call.size > _MAX_REQUEST_SIZE or len(call.request.operations) > _MAX_OPERATION_COUNT:
+            return kv.Error(code=kv.ERROR_CODE_TOO_LARGE, message=(
+                f"the request has {len(call.request.operations)} operations and {call.size} bytes, "
+                f"and the limits are {_MAX_OPERATION_COUNT} and {_MAX_REQUEST_SIZE}"))
+        if self._outstanding_size > _MAX_OUTSTANDING_SIZE:
+            return kv.Error(code=kv.ERROR_CODE_OVERLOADED, reason=kv.REFUSAL_REASON_CLIENT_MEMORY,
+                            message=f"unanswered requests exceed {_MAX_OUTSTANDING_SIZE} bytes")
+        leader = self._nodes.get(call.shard.leader_id)
+        if leader and leader.connection and leader.connection.shed_call(call, now):
+            return kv.Error(code=kv.ERROR_CODE_OVERLOADED, reason=kv.REFUSAL_REASON_CLIENT_BACKLOG,
+                            message=f"node {leader.id} has asked this client to send fewer requests")
+        return None
+
+    def cancel_call(self, call: Call) -> None:
+        if call in self._calls:
+            self._fail_call(call, kv.Error(code=kv.ERROR_CODE_TIMEOUT, message="the caller has cancelled the call"))
+
+    def close(self) -> None:
+        self._is_closed = True
+        for call in list(self._calls):
+            self._fail_call(call, CLOSED_ERROR)
+        for connection in list(self._connections):
+            connection.close(CLOSED_ERROR.message)
+        for handle in (self._timer, self._discovery_task):
+            if handle:
+                handle.cancel()
+
+    def _send_attempt(self, call: Call, now: float) -> None:
+        shard = call.shard
+        node_id, call.next_node_id, call.term = call.next_node_id or shard.leader_id, 0, shard.term
+        if call.accepts_follower:
+            node_id = self._get_next_replica(shard, random.choice(shard.replica_ids), now)
+        elif shard.is_leaderless:
+            if now < shard.probe_times[call.is_read]:
+                self._delayed[call] = now
+                return
+            shard.probe_times[call.is_read] = now + _get_backoff(3)
+        connection = self._connect_node(node_id, now)
+        if not connection:
+            error = call.last_error or _create_connection_error(f"node {node_id} is unreachable")
+            return self._retry_call(call, node_id, error, True, now)
+        call.request_id = next(self._request_ids)
+        connection.add_call(call)
+        watcher = shard.watcher
+        if not watcher or watcher.node.connection is not watcher or watcher.node.id == shard.leader_id:
+            others = (other for other in shard.replica_ids if other != shard.leader_id)
+            connections = (self._connect_node(other, now - _WATCHER_REDIAL_DELAY) for other in others)
+            shard.watcher = next(filter(None, connections), None)
+
+    def _connect_node(self, node_id: int, now: float) -> Connection | None:
+        node = self._nodes.get(node_id)
+        if node and not node.connection and now >= node.redial_time:
+            node.connection = Connection(self, node, self.cluster_id, self._tls)
+            self._connections.add(node.connection)
+        return node.connection if node else None
+
+    def _is_usable(self, node_id: int, now: float) -> bool:
+        self._is_routing_stale |= node_id not in self._nodes
+        return node_id in self._nodes and self._nodes[node_id].is_usable(now)
+
+    def _get_next_replica(self, shard: Shard, node_id: int, now: float) -> int:
+        start = shard.replica_ids.index(node_id) + 1 if node_id in shard.replica_ids else 0
+        candidates = shard.replica_ids[start:] + shard.replica_ids[:start]
+        return next((other for other in candidates if self._is_usable(other, now)), candidates[0])
+
+    def handle_batch(self, connection: Connection, batch: kv.ResponseBatch) -> None:
+        now = time.monotonic()
+        if batch.HasField("routing"):
+            if len(batch.routing.nodes) == 1:
+                batch.routing.nodes[0].client_address = connection.node.address
+            self._adopt_routing(batch.routing)
+        for response in batch.responses:
+            if call := connection.sent.pop(response.id, None):
+                call.connection = None
+                self._handle_response(call, connection, response, now)
+        if batch.leaders:
+            self._adopt_leaders(connection, batch.leaders, now)
+
+    def handle_loss(self, connection: Connection, calls: list[Call], message: str) -> None:
+        if connection.is_closed:
+            self._connections.discard(connection)
+        now, error = time.monotonic(), _create_connection_error(message)
+        for call in calls:
+            self._retry_call(call, connection.node.id, error, True, now)
+
+    def _handle_response(self, call: Call, connection: Connection, response: kv.Response, now: float) -> None:
+        outcome, shard = response.outcome, call.shard
+        if call.is_unknown and response.is_past_retention:
+            return self._fail_call(call, kv.Error(
+                code=kv.ERROR_CODE_SESSION_EXPIRED, message="the retention of the idempotency key has ended"))
+        if shard.is_leaderless and not call.accepts_follower and response.error.code not in _TRANSIENT_CODES:
+            shard.leader_id, shard.is_leaderless = connection.node.id, False
+        if outcome == kv.OUTCOME_APPLIED or outcome == kv.OUTCOME_CONDITION_FAILED:
+            self._retry_credit += self._retry_credit < _MAX_RETRY_CREDIT
+            return self._finish_call(call, response)
+        error = response.error
+        if self._renew_identity(call, error, now):
+            return self._send_attempt(call, now)
+        call.is_unknown |= outcome != kv.OUTCOME_NOT_APPLIED and not call.is_read
+        if error.code in _TRANSIENT_CODES:
+            self._retry_call(call, connection.node.id, error, error.code == kv.ERROR_CODE_NOT_LEADER, now)
+        elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
+            call.last_error, self._delayed[call] = error, now + _get_backoff(call.overload_count, 0.32)
+            call.overload_count += 1
+        else:
+            call.is_unknown &= outcome != kv.OUTCOME_NOT_APPLIED or error.code not in _DEFINITE_CODES
+            self._fail_call(call, error)
+
+    def _renew_identity(self, call: Call, error: kv.Error, now: float) -> bool:
+        """Adopts the shard's time or epoch if that is safe, and reports whether it did."""
+        if call.is_read or call.renewal_count == 3:
+            return False
+        if error.HasField("shard_time") and not call.is_unknown:
+            call.set_expiry(max(error.shard_time.time_ms - int(call.get_age(now) * 1000), 0))
+            call.set_epoch(error.shard_time.epoch)
+            self._is_routing_stale = True
+        elif error.time_epoch.age_ms > call.get_age(now) * 1001 + 2:
+            call.set_epoch(error.time_epoch.epoch)
+        else:
+            return False
+        call.renewal_count += 1
+        return True
+
+    def _take_retry(self, call: Call, connection: Connection) -> bool:
+        if call.overload_count == 5 or connection.is_shedding() or self._retry_credit < _RETRY_COST:
+            return False
+        self._retry_credit -= _RETRY_COST
+        return True
+
+    def _retry_call(self, call: Call, node_id: int, error: kv.Error, is_leader_lost: bool, now: float) -> None:
+        shard = call.shard
+        if not is_leader_lost and not shard.is_leaderless:
+            call.next_node_id = self._get_next_replica(shard, node_id, now)
+        elif not call.accepts_follower and call.term == shard.term:
+            if error.leader_node_id and self._is_usable(error.leader_node_id, now):
+                shard.leader_id, shard.is_leaderless = error.leader_node_id, False
+            elif shard.leader_id == node_id:
+                self._is_routing_stale |= shard.is_leaderless
+                shard.leader_id, shard.is_leaderless = self._get_next_replica(shard, node_id, now), True
+        call.last_error, call.failure_count = error, call.failure_count + 1
+        if call.failure_count <= 2:
+            self._send_attempt(call, now)
+        else:
+            self._delayed[call] = now + _get_backoff(call.failure_count - 3)
+
+    def _adopt_leaders(self, source: Connection, leaders: Sequence[kv.Leadership], now: float) -> None:
+        changed_shards = set()
+        for leader in leaders:
+            self._is_routing_stale |= leader.node_id not in self._nodes
+            for shard_id, term in zip(leader.shard_ids, leader.terms):
+                shard = self._shards[shard_id - 1]
+                if term > shard.term:
+                    shard.leader_id, shard.term, shard.is_leaderless = leader.node_id, term, False
+                    changed_shards.add(shard)
+        for call in [call for call in self._calls if call.shard in changed_shards] if changed_shards else ():
+            if call.connection and call.connection is not source and call.connection.node.id != call.shard.leader_id:
+                call.connection.remove_call(call)
+                self._send_attempt(call, now)
+
+    def _fail_call(self, call: Call, error: kv.Error) -> None:
+        if call.connection:
+            call.connection.remove_call(call)
+        self._delayed.pop(call, None)
+        outcome = kv.OUTCOME_UNKNOWN if call.is_unknown else kv.OUTCOME_NOT_APPLIED
+        self._finish_call(call, kv.Response(outcome=outcome, error=error))
+
+    def _finish_call(self, call: Call, response: kv.Response) -> None:
+        self._calls.remove(call)
+        self._outstanding_size -= call.size + _CALL_OVERHEAD
+        if call.sequence:
+            call.shard.release_sequence(call.sequence)
+        call.on_done(response)
+
+    def _run_tick(self) -> None:
+        now = time.monotonic()
+        if now >= self._earliest_deadline:
+            for call in [call for call in self._calls if now >= call.deadline]:
+                cause = call.last_error or kv.Error(message="no response")
+                self._fail_call(call, kv.Error(code=kv.ERROR_CODE_TIMEOUT, reason=cause.reason, message=(
+                    f"the timeout of {call.deadline - call.start_time:.3f} s has passed: {cause.message}")))
+            self._earliest_deadline = min((call.deadline for call in self._calls), default=math.inf)
+        for connection in list(self._connections):
+            connection.check_silence()
+        for call in [call for call, retry_time in self._delayed.items() if now >= retry_time]:
+            del self._delayed[call]
+            self._send_attempt(call, now)
+        if now - self._refresh_time >= (_MIN_REFRESH_INTERVAL if self._is_routing_stale else _REFRESH_INTERVAL):
+            self._refresh_routing(now)
+        is_busy = self._calls or any(connection.is_awaiting for connection in self._connections)
+        self._timer = self._loop.call_later(TICK_INTERVAL, self._run_tick) if is_busy else None
+
+    def _refresh_routing(self, now: float) -> None:
+        self._is_routing_stale, self._refresh_time = False, now
+        if ready := [connection for connection in self._connections if connection.is_ready]:
+            ping = kv.RequestBatch(get_routing=kv.GetRoutingRequest(known_version=self._version))
+            random.choice(ready).send_batch(ping)
+        elif not self._discovery_task or self._discovery_task.done():
+            self._discovery_task = self._loop.create_task(self._rediscover_routing())
+
+    async def _rediscover_routing(self) -> None:
+        try:
+            self._adopt_routing(await find_routing(self._endpoints, self.cluster_id, self._tls))
+        except ConnectionError:
+            self._is_routing_stale = True
+
+    def _adopt_routing(self, routing: kv.Routing) -> None:
+        if not routing.tentative or not self._has_confirmed_time:
+            self._time_offset_ms = routing.cluster_time_ms - time.monotonic() * 1000
+        self._has_confirmed_time |= not routing.tentative
+        self._is_routing_stale |= routing.tentative
+        if routing.version <= self._version or not routing.shards:
+            return
+        self._version, previous = routing.version, {(node.id, node.address): node for node in self._nodes.values()}
+        self._nodes = {
+            node.id: previous.pop((node.id, node.client_address), None) or Node(node.id, node.client_address)
+            for node in routing.nodes}
+        for shard, description in zip(self._shards, routing.shards):
+            shard.replica_ids, shard.watcher = list(description.node_ids), None
+        for node in previous.values():
+            if node.connection:
+                node.connection.close("the node has left the cluster or changed its address")
+
+
+def _create_connection_error(message: str) -> kv.Error:
+    return kv.Error(code=kv.ERROR_CODE_UNAVAILABLE, reason=kv.REFUSAL_REASON_CONNECTION_FAILED, message=message)

@@ -1,0 +1,50 @@
+//go:build external
+
+package conformance_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func TestConnect_ChecksCertificatesAndTheClusterID(t *testing.T) {
+	directory, otherDirectory := t.TempDir(), t.TempDir()
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, TLS: true, DataDirectory: directory})
+	valid := newTarget(cluster)
+	valid.tls = devcluster.GetCertificateFiles(directory, "payments")
+	for arguments, output := range map[string]string{"ca": otherDirectory, "client payments --read {a} --write {a}": filepath.Dir(valid.tls.CA)} {
+		message, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), strings.Fields("cert --dir "+output+" "+arguments)...).CombinedOutput()
+		require.NoError(t, err, "%s", message)
+	}
+	otherCA, otherCluster, otherHost := valid, valid, valid
+	otherCA.tls.CA = filepath.Join(otherDirectory, "ca.crt")
+	otherCluster.clusterID++
+	otherHost = otherHost.addProxiesAt(t, "127.0.0.2") // The certificates of the nodes do not name this address.
+	otherHost.endpoints = []string{otherHost.proxies.getAddress(valid.endpoints[0])}
+	t.Run("refusals", func(t *testing.T) {
+		runForEachLibrary(t, func(t *testing.T, current library) {
+			for expected, to := range map[string]target{"(?i)certif": otherCA, "expected": otherCluster, `127\.0\.0\.2`: otherHost} {
+				_, err := current.connect(t, to)
+				require.Error(t, err, expected)
+				require.Regexp(t, expected, err.Error())
+			}
+		})
+	})
+	// One running endpoint suffices.
+	require.NoError(t, cluster.Pause(1))
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		d, value := current.startDriver(t, valid), strings.Repeat("v", 1<<20)
+		d.requireApplied(newOperation(request.Put, "{a}"+current.name, value))
+		d.requireValue(value, "{a}"+current.name)
+		d.requireError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, newRequest(newGet("{b}")))
+	})
+}

@@ -1,0 +1,198 @@
+//go:build external
+
+package conformance_test
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	finalFlag    = 1 << 31
+	preambleSize = 18
+)
+
+// action is what a proxy does with one attempt. The zero value forwards it and its response.
+type action struct {
+	// answer replaces the node's response. Unless isExecuted is set, the node does not get the attempt.
+	answer     *onelogv1.Response
+	isExecuted bool
+	// losesReply closes the connection in place of the response. With isSilent, the connection stays open and carries nothing more.
+	losesReply, isSilent bool
+}
+
+// proxyGroup has a proxy for each node. They rewrite the routing, so that a client reaches nodes only through them.
+type proxyGroup struct {
+	addresses map[string]string
+	// connectionCount counts the connections that have a cluster ID, and lossCount those that an action has ended.
+	connectionCount, lossCount atomic.Int64
+	maxBatchSize, shedCount    atomic.Int64
+	shedPermille               atomic.Uint32
+
+	mutex        sync.Mutex
+	chooseAction func(*onelogv1.Request) action
+}
+
+// addProxies returns the same target behind new proxies.
+func (to target) addProxies(t *testing.T) target { return to.addProxiesAt(t, "127.0.0.1") }
+
+func (to target) addProxiesAt(t *testing.T, host string) target {
+	to.proxies = &proxyGroup{addresses: map[string]string{}, chooseAction: func(*onelogv1.Request) action { return action{} }}
+	listeners := map[string]net.Listener{}
+	for _, address := range to.endpoints {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", host+":0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		listeners[address], to.proxies.addresses[address] = listener, listener.Addr().String()
+	}
+	for address, listener := range listeners {
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				go to.proxies.serveConnection(connection, address)
+			}
+		}()
+	}
+	return to
+}
+
+// getAddress returns the proxy of a node's address. g may be nil.
+func (g *proxyGroup) getAddress(address string) string {
+	if g != nil && g.addresses[address] != "" {
+		return g.addresses[address]
+	}
+	return address
+}
+
+// setActions replaces the function that sees each attempt. Its calls do not overlap, and those of the previous one have ended.
+func (g *proxyGroup) setActions(chooseAction func(*onelogv1.Request) action) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.chooseAction = chooseAction
+}
+
+func (g *proxyGroup) clearActions() { g.setActions(func(*onelogv1.Request) action { return action{} }) }
+
+// proxiedConnection is a client's connection, and the one to its node.
+type proxiedConnection struct {
+	*proxyGroup
+	client, node net.Conn
+	// actions has the action of each forwarded request ID.
+	actions sync.Map
+}
+
+func (g *proxyGroup) serveConnection(client net.Conn, nodeAddress string) {
+	defer client.Close()
+	node, err := net.Dial("tcp", nodeAddress) //nolint:noctx // The address is on loopback.
+	if err != nil {
+		return
+	}
+	defer node.Close()
+	reader := bufio.NewReader(client)
+	preamble, err := reader.Peek(preambleSize)
+	if err != nil {
+		return
+	} else if preamble[0] != 0x89 { // TLS or gRPC
+		go func() { _, _ = io.Copy(node, reader); node.Close() }()
+		_, _ = io.Copy(client, node)
+		return
+	} else if binary.LittleEndian.Uint64(preamble[8:]) != 0 {
+		g.connectionCount.Add(1)
+	}
+	_, _ = io.CopyN(node, reader, preambleSize)
+	c := &proxiedConnection{proxyGroup: g, client: client, node: node}
+	go func() { copyFrames(node, reader, c.editRequests); node.Close() }()
+	copyFrames(client, bufio.NewReader(node), c.editResponses)
+}
+
+type batch interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// copyFrames ends when either side fails, or edit returns false.
+func copyFrames[Batch any, Pointer interface {
+	*Batch
+	batch
+}](destination io.Writer, source io.Reader, edit func(Pointer) bool) {
+	for {
+		var header uint32
+		if binary.Read(source, binary.LittleEndian, &header) != nil {
+			return
+		}
+		body, decoded := make([]byte, header&^finalFlag), Pointer(new(Batch))
+		_, err := io.ReadFull(source, body)
+		if err == nil && header&finalFlag != 0 {
+			_, err = destination.Write(append(binary.LittleEndian.AppendUint32(nil, header), body...))
+		} else if err == nil && decoded.UnmarshalVT(body) == nil && edit(decoded) {
+			err = writeBatch(destination, decoded)
+		} else {
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func writeBatch(destination io.Writer, message batch) error {
+	body, _ := message.MarshalVT()
+	_, err := destination.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
+}
+
+func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continues bool) {
+	var forwarded []*onelogv1.Request
+	var answers onelogv1.ResponseBatch
+	c.mutex.Lock()
+	c.maxBatchSize.Store(max(c.maxBatchSize.Load(), int64(len(batch.Requests))))
+	for _, attempt := range batch.Requests {
+		if chosen := c.chooseAction(attempt); chosen.answer == nil || chosen.isExecuted {
+			c.actions.Store(attempt.Id, chosen)
+			forwarded = append(forwarded, attempt)
+		} else {
+			answers.Responses = append(answers.Responses, chosen.getAnswer(attempt.Id))
+		}
+	}
+	c.mutex.Unlock()
+	c.shedCount.Add(int64(batch.ShedWriteCount))
+	batch.Requests, answers.ShedWritePermille = forwarded, c.shedPermille.Load()
+	return len(answers.Responses) == 0 || writeBatch(c.client, &answers) == nil
+}
+
+func (a action) getAnswer(id uint64) *onelogv1.Response {
+	answer := a.answer.CloneVT()
+	answer.Id = id
+	return answer
+}
+
+func (c *proxiedConnection) editResponses(batch *onelogv1.ResponseBatch) (continues bool) {
+	for index, response := range batch.Responses {
+		stored, _ := c.actions.LoadAndDelete(response.Id)
+		if chosen := stored.(action); chosen.losesReply {
+			c.lossCount.Add(1)
+			if chosen.isSilent {
+				_, _ = io.Copy(io.Discard, c.node)
+			}
+			return false
+		} else if chosen.answer != nil {
+			batch.Responses[index] = chosen.getAnswer(response.Id)
+		}
+	}
+	if routing := batch.Routing; routing != nil {
+		routing.RegisteredAddress = c.getAddress(routing.RegisteredAddress)
+		for _, node := range routing.Nodes {
+			node.ClientAddress = c.getAddress(node.ClientAddress)
+		}
+	}
+	batch.ShedWritePermille = max(batch.ShedWritePermille, c.shedPermille.Load())
+	return true
+}
