@@ -29,7 +29,7 @@ const (
 	workerCount = 6
 	// Each worker finishes that many transfers during each fault, and after it.
 	transfersPerPhase = 12
-	floodCallCount    = 30_000
+	floodCallCount    = 10_000
 )
 
 // bank moves money between the accounts of one library, and derives the expected records from the outcomes that the library reports.
@@ -123,24 +123,33 @@ func waitForProgress(t *testing.T, banks []*bank, phase string) {
 	}
 }
 
-// floodCluster sends more writes at once than the nodes admit, and returns the number of refusals.
-func floodCluster(t *testing.T, cluster *clustertest.Cluster) int64 {
+// overloadCluster floods nodes that run only a tenth of the time, until they have refused some of the flood for overload.
+func overloadCluster(t *testing.T, cluster *clustertest.Cluster) {
+	store := cluster.NewClient()
 	var group sync.WaitGroup
+	defer group.Wait()
 	var refusalCount atomic.Int64
-	for range 4 {
-		store, ctx := cluster.NewClient(), devtest.NewContext(t)
+	devtest.WaitUntil(t, "the nodes refuse requests", func() bool {
+		for _, node := range cluster.GetNodes() {
+			require.NoError(t, cluster.Pause(node.ID))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		t.Cleanup(cancel)
 		for index := range floodCallCount {
 			group.Add(1)
-			store.Submit(ctx, newRequest(newIncrement(fmt.Sprint("{flood}", index%100), 1)), func(response *onelogv1.Response) {
+			store.Submit(ctx, newRequest(newIncrement(fmt.Sprint("flood", index), 1)), func(response *onelogv1.Response) {
 				if isOverloaded(response) {
 					refusalCount.Add(1)
 				}
 				group.Done()
 			})
 		}
-	}
-	group.Wait()
-	return refusalCount.Load()
+		time.Sleep(90 * time.Millisecond)
+		for _, node := range cluster.GetNodes() {
+			require.NoError(t, cluster.Resume(node.ID))
+		}
+		return refusalCount.Load() > floodCallCount
+	})
 }
 
 func TestTransfers_ConserveMoneyUnderFaults(t *testing.T) {
@@ -193,8 +202,8 @@ func TestTransfers_ConserveMoneyUnderFaults(t *testing.T) {
 		devtest.WaitReady(t, cluster.Cluster)
 		waitForProgress(t, banks, fmt.Sprint("the end of fault ", index))
 	}
-	t.Logf("the flood had %d refusals", floodCluster(t, cluster))
-	injectActions("overload", 2, overloaded, overloaded, unknownReply)
+	overloadCluster(t, cluster)
+	injectActions("refusals", 2, overloaded, overloaded, unknownReply)
 
 	stopWorkers()
 	workers.Wait()

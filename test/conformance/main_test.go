@@ -220,8 +220,9 @@ func connectGoClient(t testing.TB, to target) (_ driver, err error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", to.proxies.getAddress(address))
 	}}
 	if to.tls.CA != "" {
-		config.TLS, err = to.tls.LoadClientConfig()
-		require.NoError(t, err)
+		if config.TLS, err = to.tls.LoadClientConfig(); err != nil {
+			return driver{}, err
+		}
 	}
 	store, err := client.New(devtest.NewContext(t), config)
 	if err != nil {

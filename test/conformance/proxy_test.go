@@ -100,7 +100,7 @@ func (g *proxyGroup) serveConnection(client net.Conn, nodeAddress string) {
 	preamble, err := reader.Peek(preambleSize)
 	if err != nil {
 		return
-	} else if preamble[0] != 0x89 { // TLS or gRPC
+	} else if string(preamble[:7]) != "\x89ONELOG" { // TLS, gRPC or the feed
 		go func() { _, _ = io.Copy(node, reader); node.Close() }()
 		_, _ = io.Copy(client, node)
 		return
@@ -155,7 +155,11 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 	c.mutex.Lock()
 	c.maxBatchSize.Store(max(c.maxBatchSize.Load(), int64(len(batch.Requests))))
 	for _, attempt := range batch.Requests {
-		if chosen := c.chooseAction(attempt); chosen.answer == nil || chosen.isExecuted {
+		var chosen action
+		if attempt.ProbeShardId == 0 {
+			chosen = c.chooseAction(attempt)
+		}
+		if chosen.answer == nil || chosen.isExecuted {
 			c.actions.Store(attempt.Id, chosen)
 			forwarded = append(forwarded, attempt)
 		} else {

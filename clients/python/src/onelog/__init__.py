@@ -8,11 +8,13 @@ A write returns its result, or raises ConditionFailedError, NotAppliedError or U
 
 from ._client import AsyncClient, Client
 from ._errors import ConditionFailedError, NotAppliedError, OneLogError, RequestError, UnknownOutcomeError
+from ._feed import Change, ChangeBatch, ChangeSet
 from ._operations import Append, Check, Delete, Get, Increment, Operation, Put
 from ._records import Record
 from ._requests import Consistency, Resolution
 
 __all__ = [
-    "Append", "AsyncClient", "Check", "Client", "ConditionFailedError", "Consistency", "Delete", "Get", "Increment",
-    "NotAppliedError", "OneLogError", "Operation", "Put", "Record", "RequestError", "Resolution", "UnknownOutcomeError",
+    "Append", "AsyncClient", "Change", "ChangeBatch", "ChangeSet", "Check", "Client", "ConditionFailedError",
+    "Consistency", "Delete", "Get", "Increment", "NotAppliedError", "OneLogError", "Operation", "Put", "Record",
+    "RequestError", "Resolution", "UnknownOutcomeError",
 ]

@@ -35,7 +35,7 @@ class Shard:
         # While leader_id is only a guess, one write and one read per backoff are sent: at probe_times[is_read].
         self.is_leaderless, self.probe_times = False, [0.0, 0.0]
         # The connection to another replica, which pushes the leader's successor.
-        self.watcher: "Connection | None" = None
+        self.standby: "Connection | None" = None
         self.next_sequence = self.first_unanswered = 1
         self._returned_sequences: set[int] = set()
 

@@ -1,20 +1,24 @@
 """The asyncio client, and the synchronous client that runs the same router in a thread."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import functools
 import os
 import ssl
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterator, Sequence
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
-from . import _requests
+from . import _feed, _requests
 from ._call import Call
 from ._discovery import wait_for_routing
+from ._errors import NotAppliedError
+from ._feed import ChangeBatch
 from ._framing import get_dial_arguments
 from ._requests import Plan
 from ._router import CLOSED_ERROR, Router
-from .v1 import kv_pb2 as kv
+from .v1 import feed_pb2 as feed, kv_pb2 as kv
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -64,6 +68,32 @@ def _bind_pages(plan_pages: Callable[P, Iterator[Plan[list[T]]]]) -> Callable[Co
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Iterator[T]:
         for plan in plan_pages(*args, **kwargs):
             yield from client._execute_plan(plan)
+    return method
+
+
+def _bind_async_feed(
+    create_request: Callable[P, feed.ChangesRequest]
+) -> Callable[Concatenate["AsyncClient", P], AsyncGenerator[ChangeBatch, None]]:
+    @functools.wraps(create_request)
+    def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[ChangeBatch, None]:
+        return _feed.read_batches(client._router, create_request(*args, **kwargs), client._timeout)
+    return method
+
+
+def _bind_feed(
+    create_request: Callable[P, feed.ChangesRequest]
+) -> Callable[Concatenate["Client", P], Generator[ChangeBatch, None, None]]:
+    @functools.wraps(create_request)
+    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Generator[ChangeBatch, None, None]:
+        thread = client._get_thread()
+        batches = _feed.read_batches(thread.router, create_request(*args, **kwargs), client._timeout)
+        try:
+            while True:
+                yield thread.run_awaitable(batches.__anext__)
+        finally:
+            # After an interrupt the generator is still running, and ends with its cancellation.
+            with contextlib.suppress(NotAppliedError, RuntimeError):
+                thread.run_awaitable(batches.aclose)
     return method
 
 
@@ -119,6 +149,7 @@ class AsyncClient:
     transact = _bind_async(_requests.transact)
     resolve = _bind_async(_requests.resolve)
     scan = _bind_async_pages(_requests.scan)
+    read_changes = _bind_async_feed(_feed.create_request)
 
 
 class _RouterThread:
@@ -128,10 +159,9 @@ class _RouterThread:
         self._loop, self._lock = asyncio.new_event_loop(), threading.Lock()
         self._submitted: list[Call] = []
         self._is_closed = False
+        self._thread = threading.Thread(target=self._run_loop, name="onelog", daemon=True)
+        self._thread.start()
         try:
-            # This thread may be running an event loop of the caller.
-            self._thread = threading.Thread(target=self._run_loop, name="onelog", daemon=True)
-            self._thread.start()
             self.router = asyncio.run_coroutine_threadsafe(connect_router, self._loop).result()
         except BaseException:
             self._loop.call_soon_threadsafe(self._loop.stop)
@@ -143,6 +173,7 @@ class _RouterThread:
         for task in tasks:
             task.cancel()
         self._loop.run_until_complete(asyncio.wait(tasks) if tasks else asyncio.sleep(0))
+        self._loop.run_until_complete(self._loop.shutdown_asyncgens())
         self._loop.close()
 
     def submit_call(self, call: Call) -> None:
@@ -152,6 +183,20 @@ class _RouterThread:
             self._submitted.append(call)
             if len(self._submitted) == 1:
                 self._loop.call_soon_threadsafe(self._start_calls)
+
+    def run_awaitable(self, create_awaitable: Callable[[], Awaitable[T]]) -> T:
+        async def get_result() -> T:
+            return await create_awaitable()
+
+        with self._lock:
+            future = None if self._is_closed else asyncio.run_coroutine_threadsafe(get_result(), self._loop)
+        if future:
+            try:
+                with contextlib.suppress(concurrent.futures.CancelledError):
+                    return future.result()
+            finally:
+                future.cancel()
+        raise NotAppliedError("unavailable", "client_closed", CLOSED_ERROR.message)
 
     def _start_calls(self) -> None:
         with self._lock:
@@ -234,3 +279,4 @@ class Client:
     transact = _bind(_requests.transact)
     resolve = _bind(_requests.resolve)
     scan = _bind_pages(_requests.scan)
+    read_changes = _bind_feed(_feed.create_request)

@@ -16,7 +16,7 @@ from .v1 import kv_pb2 as kv
 
 # Silence is counted in ticks of the router, so that a pause of this process does not count.
 TICK_INTERVAL = 0.01
-_SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 20, 50, 100
+_SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 12, 15, 100
 # With 128 operations in each request, a batch then stays within the node's limits.
 _MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
 _SHED_BATCH_INTERVAL, _SHED_LIFETIME = 0.01, 1.0
@@ -104,7 +104,8 @@ class Connection(asyncio.Protocol):
     def remove_call(self, call: Call) -> None:
         """Abandons the call's attempt. A later response to it is ignored."""
         call.connection = None
-        if not self.queued.pop(call.request_id, None) and self.sent.pop(call.request_id, None) and not call.is_read:
+        self.queued.pop(call.request_id, None)
+        if self.sent.pop(call.request_id, None) is not None and not call.is_read:
             call.is_unknown = True
 
     def _schedule_flush(self) -> None:
@@ -176,13 +177,20 @@ class Connection(asyncio.Protocol):
         self._listener.handle_batch(self, batch)
         self.is_awaiting = bool(self.sent) or not self.is_ready
 
-    def check_silence(self) -> None:
-        """Counts one tick. The timeout of a handshake doubles after each failure."""
-        self.silent_ticks += self.is_awaiting
-        if self.silent_ticks == _PING_TICKS and self.is_ready:
+    def send_ping(self) -> None:
+        if self.is_ready:
             self.send_batch(kv.RequestBatch())
-        elif self.silent_ticks >= _SILENCE_TICKS << (0 if self._transport else min(self.node.failure_count, 3)):
+
+    def check_silence(self) -> bool:
+        """Counts one tick, and reports whether the node is silent and was pinged."""
+        self.silent_ticks += self.is_awaiting
+        # The timeout of a handshake doubles after each failure.
+        if self.silent_ticks >= _SILENCE_TICKS << (0 if self._transport else min(self.node.failure_count, 3)):
             self.close("the node does not answer")
+        elif self.silent_ticks and self.silent_ticks % _PING_TICKS == 0:
+            self.send_ping()
+            return True
+        return False
 
     def close(self, message: str) -> None:
         if not self.is_closed:

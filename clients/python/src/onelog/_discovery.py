@@ -7,32 +7,21 @@ from collections.abc import Sequence
 
 from google.protobuf.message import DecodeError
 
-from ._framing import FINAL_FLAG, HEADER, encode_preamble, get_dial_arguments
+from ._framing import PermanentError, encode_preamble, get_dial_arguments, read_frame
 from .v1 import kv_pb2 as kv
 
 # The next endpoint is tried too if none has answered for this many seconds.
 _HEDGE_DELAY = 0.2
 _FETCH_TIMEOUT = 10
-_MAX_ROUTING_SIZE = 64 << 20
-
-
-class _PermanentError(ConnectionError):
-    """No retry at this endpoint can help."""
 
 
 async def _read_routing(address: str, tls: ssl.SSLContext | None) -> kv.Routing:
     reader, writer = await asyncio.open_connection(**get_dial_arguments(address, tls))
     try:
         writer.write(encode_preamble(0))
-        (header,) = HEADER.unpack(await reader.readexactly(HEADER.size))
-        if header & ~FINAL_FLAG > _MAX_ROUTING_SIZE:
-            raise _PermanentError("it is not the client address of a node")
-        body = await reader.readexactly(header & ~FINAL_FLAG)
+        routing: kv.Routing = kv.ResponseBatch.FromString(await read_frame(reader)).routing
     finally:
         writer.transport.abort()
-    if header & FINAL_FLAG:
-        raise ConnectionError(body.decode(errors="replace"))
-    routing = kv.ResponseBatch.FromString(body).routing
     if not routing.shards:
         raise ConnectionError("the node has not joined a cluster")
     return routing
@@ -41,7 +30,7 @@ async def _read_routing(address: str, tls: ssl.SSLContext | None) -> kv.Routing:
 async def _fetch_routing(address: str, cluster_id: int, tls: ssl.SSLContext | None) -> kv.Routing:
     routing = await _read_routing(address, tls)
     if cluster_id and routing.cluster_id != cluster_id:
-        raise _PermanentError(f"it belongs to the cluster {routing.cluster_id}, expected {cluster_id}")
+        raise PermanentError(f"it belongs to the cluster {routing.cluster_id}, expected {cluster_id}")
     if len(routing.nodes) == 1:
         routing.nodes[0].client_address = address
     elif routing.registered_address != address:
@@ -69,7 +58,7 @@ async def find_routing(endpoints: Sequence[str], cluster_id: int, tls: ssl.SSLCo
                 except (OSError, EOFError, DecodeError, asyncio.TimeoutError) as error:
                     failures.append(f"{address}: {str(error) or type(error).__name__}")
                     is_refused = isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError)
-                    is_permanent = is_permanent and (is_refused or isinstance(error, _PermanentError))
+                    is_permanent = is_permanent and (is_refused or isinstance(error, PermanentError))
             if tentative and not finished and not untried:
                 break
     finally:
@@ -78,7 +67,7 @@ async def find_routing(endpoints: Sequence[str], cluster_id: int, tls: ssl.SSLCo
         await asyncio.gather(*tasks, return_exceptions=True)
     if tentative:
         return tentative
-    raise (_PermanentError if is_permanent else ConnectionError)("; ".join(failures))
+    raise (PermanentError if is_permanent else ConnectionError)("; ".join(failures))
 
 
 async def wait_for_routing(
@@ -90,7 +79,7 @@ async def wait_for_routing(
     while loop.time() < deadline:
         try:
             return await asyncio.wait_for(find_routing(endpoints, cluster_id, tls), deadline - loop.time())
-        except _PermanentError as error:
+        except PermanentError as error:
             raise ConnectionError(f"connect to the cluster: {error}") from None
         except ConnectionError as error:
             failure = str(error)

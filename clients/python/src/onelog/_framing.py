@@ -1,15 +1,33 @@
 """The bytes of the framed protocol."""
 
+import asyncio
 import ssl
 import struct
 from typing import Any
 
 HEADER = struct.Struct("<I")
 FINAL_FLAG = 1 << 31
+REQUEST_MAGIC, FEED_MAGIC = b"\x89ONELOG", b"\x89CHANGE"
+_MAX_FRAME_SIZE = 256 << 20
 
 
-def encode_preamble(cluster_id: int) -> bytes:
-    return b"\x89ONELOG\x01" + struct.pack("<QH", cluster_id, 0)
+def encode_preamble(cluster_id: int, magic: bytes = REQUEST_MAGIC) -> bytes:
+    return magic + struct.pack("<BQH", 1, cluster_id, 0)
+
+
+class PermanentError(ConnectionError):
+    """No retry at this address can help."""
+
+
+async def read_frame(reader: asyncio.StreamReader) -> bytes:
+    """Returns the body of the next frame, or raises ConnectionError with that of the final frame."""
+    (header,) = HEADER.unpack(await reader.readexactly(HEADER.size))
+    if header & ~FINAL_FLAG > _MAX_FRAME_SIZE:
+        raise PermanentError("it is not the client address of a node")
+    body = await reader.readexactly(header & ~FINAL_FLAG)
+    if header & FINAL_FLAG:
+        raise ConnectionError(body.decode(errors="replace"))
+    return body
 
 
 def get_dial_arguments(address: str, tls: ssl.SSLContext | None) -> dict[str, Any]:

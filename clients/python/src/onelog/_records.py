@@ -31,8 +31,12 @@ def decode_text(encoded: bytes) -> str:
     return encoded.decode("utf-8", "surrogateescape")
 
 
+def convert_time(unix_ms: int) -> datetime:
+    return _EPOCH + timedelta(milliseconds=unix_ms)
+
+
 def create_record(key: str, result: kv.Result) -> Record:
     """The result's own key, if it has one, replaces key."""
     own_key, expires_at_ms = result.key, result.expires_at_ms
-    expires_at = _EPOCH + timedelta(milliseconds=expires_at_ms) if expires_at_ms else None
+    expires_at = convert_time(expires_at_ms) if expires_at_ms else None
     return Record(decode_text(own_key) if own_key else key, result.value, result.counter, result.version, expires_at)

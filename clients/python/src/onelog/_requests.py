@@ -33,7 +33,8 @@ def _check_outcome(response: kv.Response, operations: Sequence[Operation] = ()) 
 
 
 def _convert_consistency(consistency: Consistency) -> kv.Consistency:
-    return kv.Consistency.Value("CONSISTENCY_" + consistency.upper())
+    number: kv.Consistency = kv.Consistency.Value("CONSISTENCY_" + consistency.upper())
+    return number
 
 
 def _create_request(

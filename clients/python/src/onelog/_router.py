@@ -16,7 +16,7 @@ from .v1 import kv_pb2 as kv
 
 _MAX_OPERATION_COUNT, _MAX_REQUEST_SIZE = 128, 17 << 18
 _MAX_OUTSTANDING_SIZE, _CALL_OVERHEAD = 128 << 20, 512
-_MIN_REFRESH_INTERVAL, _REFRESH_INTERVAL, _WATCHER_REDIAL_DELAY = 0.5, 60, 10
+_MIN_REFRESH_INTERVAL, _REFRESH_INTERVAL, _STANDBY_REDIAL_DELAY = 0.5, 60, 10
 # A retry after a refusal for overload costs 10, and a successful request earns 1.
 _RETRY_COST, _INITIAL_RETRY_CREDIT, _MAX_RETRY_CREDIT = 10, 200, 10_000
 _TRANSIENT_CODES = (kv.ERROR_CODE_NOT_LEADER, kv.ERROR_CODE_UNAVAILABLE, kv.ERROR_CODE_TIMEOUT)
@@ -27,7 +27,7 @@ CLOSED_ERROR = kv.Error(
     code=kv.ERROR_CODE_UNAVAILABLE, reason=kv.REFUSAL_REASON_CLIENT_CLOSED, message="the client is closed")
 
 
-def _get_backoff(failure_count: int, limit: float = 0.08) -> float:
+def get_backoff(failure_count: int, limit: float = 0.08) -> float:
     return random.uniform(0.5, 1) * min(0.01 * (1 << min(failure_count, 5)), limit)
 
 
@@ -41,7 +41,7 @@ class Router:
     """
 
     def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        self.cluster_id, self._endpoints, self._tls = routing.cluster_id, endpoints, tls
+        self.cluster_id, self._endpoints, self.tls = routing.cluster_id, endpoints, tls
         self._loop, self._client_id = asyncio.get_running_loop(), secrets.randbelow(2**64 - 1) + 1
         self._shards = [Shard(shard.node_ids) for shard in routing.shards]
         self._nodes: dict[int, Node] = {}
@@ -54,7 +54,7 @@ class Router:
         self._is_routing_stale, self._refresh_time = False, time.monotonic()
         self._discovery_task: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
-        self._is_closed = False
+        self.is_closed = False
         self._adopt_routing(routing)
 
     def start_call(self, call: Call) -> None:
@@ -73,12 +73,22 @@ class Router:
                 call.set_epoch(shard.time_epoch)
         if call.deadline < self._earliest_deadline:
             self._earliest_deadline = call.deadline
-        if not self._timer:
-            self._timer = self._loop.call_later(TICK_INTERVAL, self._run_tick)
+        self._start_ticks()
         self._send_attempt(call, now)
 
+    def _start_ticks(self) -> None:
+        if not self._timer and not self.is_closed:
+            self._timer = self._loop.call_later(TICK_INTERVAL, self._run_tick)
+
+    def list_addresses(self) -> list[str]:
+        return [node.address for node in self._nodes.values()]
+
+    def request_refresh(self) -> None:
+        self._is_routing_stale = True
+        self._start_ticks()
+
     def _refuse_call(self, call: Call, now: float) -> kv.Error | None:
-        if self._is_closed:
+        if self.is_closed:
             return CLOSED_ERROR
         if call.size > _MAX_REQUEST_SIZE or len(call.request.operations) > _MAX_OPERATION_COUNT:
             return kv.Error(code=kv.ERROR_CODE_TOO_LARGE, message=(
@@ -98,7 +108,7 @@ class Router:
             self._fail_call(call, kv.Error(code=kv.ERROR_CODE_TIMEOUT, message="the caller has cancelled the call"))
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         for call in list(self._calls):
             self._fail_call(call, CLOSED_ERROR)
         for connection in list(self._connections):
@@ -116,23 +126,27 @@ class Router:
             if now < shard.probe_times[call.is_read]:
                 self._delayed[call] = now
                 return
-            shard.probe_times[call.is_read] = now + _get_backoff(3)
+            shard.probe_times[call.is_read] = now + get_backoff(3)
         connection = self._connect_node(node_id, now)
         if not connection:
             error = call.last_error or _create_connection_error(f"node {node_id} is unreachable")
             return self._retry_call(call, node_id, error, True, now)
         call.request_id = next(self._request_ids)
         connection.add_call(call)
-        watcher = shard.watcher
-        if not watcher or watcher.node.connection is not watcher or watcher.node.id == shard.leader_id:
-            others = (other for other in shard.replica_ids if other != shard.leader_id)
-            connections = (self._connect_node(other, now - _WATCHER_REDIAL_DELAY) for other in others)
-            shard.watcher = next(filter(None, connections), None)
+        standby = shard.standby
+        if not standby or standby.node.connection is not standby or standby.node.id == shard.leader_id:
+            self._connect_standby(shard, now)
+
+    def _connect_standby(self, shard: Shard, now: float) -> Connection | None:
+        others = (other for other in shard.replica_ids if other != shard.leader_id and self._is_usable(other, now))
+        connections = (self._connect_node(other, now - _STANDBY_REDIAL_DELAY) for other in others)
+        shard.standby = next(filter(None, connections), None)
+        return shard.standby
 
     def _connect_node(self, node_id: int, now: float) -> Connection | None:
         node = self._nodes.get(node_id)
         if node and not node.connection and now >= node.redial_time:
-            node.connection = Connection(self, node, self.cluster_id, self._tls)
+            node.connection = Connection(self, node, self.cluster_id, self.tls)
             self._connections.add(node.connection)
         return node.connection if node else None
 
@@ -182,7 +196,7 @@ class Router:
         if error.code in _TRANSIENT_CODES:
             self._retry_call(call, connection.node.id, error, error.code == kv.ERROR_CODE_NOT_LEADER, now)
         elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
-            call.last_error, self._delayed[call] = error, now + _get_backoff(call.overload_count, 0.32)
+            call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.32)
             call.overload_count += 1
         else:
             call.is_unknown &= outcome != kv.OUTCOME_NOT_APPLIED or error.code not in _DEFINITE_CODES
@@ -223,7 +237,7 @@ class Router:
         if call.failure_count <= 2:
             self._send_attempt(call, now)
         else:
-            self._delayed[call] = now + _get_backoff(call.failure_count - 3)
+            self._delayed[call] = now + get_backoff(call.failure_count - 3)
 
     def _adopt_leaders(self, source: Connection, leaders: Sequence[kv.Leadership], now: float) -> None:
         changed_shards = set()
@@ -262,14 +276,18 @@ class Router:
                     f"the timeout of {call.deadline - call.start_time:.3f} s has passed: {cause.message}")))
             self._earliest_deadline = min((call.deadline for call in self._calls), default=math.inf)
         for connection in list(self._connections):
-            connection.check_silence()
+            if connection.check_silence():
+                shards = {call.shard for call in (*connection.sent.values(), *connection.queued.values())}
+                for standby in filter(None, {self._connect_standby(shard, now) for shard in shards}):
+                    standby.send_ping()
         for call in [call for call, retry_time in self._delayed.items() if now >= retry_time]:
             del self._delayed[call]
             self._send_attempt(call, now)
         if now - self._refresh_time >= (_MIN_REFRESH_INTERVAL if self._is_routing_stale else _REFRESH_INTERVAL):
             self._refresh_routing(now)
-        is_busy = self._calls or any(connection.is_awaiting for connection in self._connections)
-        self._timer = self._loop.call_later(TICK_INTERVAL, self._run_tick) if is_busy else None
+        self._timer = None
+        if self._calls or any(connection.is_awaiting for connection in self._connections):
+            self._start_ticks()
 
     def _refresh_routing(self, now: float) -> None:
         self._is_routing_stale, self._refresh_time = False, now
@@ -281,7 +299,7 @@ class Router:
 
     async def _rediscover_routing(self) -> None:
         try:
-            self._adopt_routing(await find_routing(self._endpoints, self.cluster_id, self._tls))
+            self._adopt_routing(await find_routing(self._endpoints, self.cluster_id, self.tls))
         except ConnectionError:
             self._is_routing_stale = True
 
@@ -294,10 +312,10 @@ class Router:
             return
         self._version, previous = routing.version, {(node.id, node.address): node for node in self._nodes.values()}
         self._nodes = {
-            node.id: previous.pop((node.id, node.client_address), None) or Node(node.id, node.client_address)
+            node.id: previous.pop((node.id, node.client_address), Node(node.id, node.client_address))
             for node in routing.nodes}
         for shard, description in zip(self._shards, routing.shards):
-            shard.replica_ids, shard.watcher = list(description.node_ids), None
+            shard.replica_ids, shard.standby = list(description.node_ids), None
         for node in previous.values():
             if node.connection:
                 node.connection.close("the node has left the cluster or changed its address")
