@@ -48,3 +48,12 @@ func TestConnect_ChecksCertificatesAndTheClusterID(t *testing.T) {
 		d.requireError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, newRequest(newGet("{b}")))
 	})
 }
+
+// The program "lifecycle" of each language tests closing, cancellation and invalid arguments.
+func TestLifecycle_PassesInEachLanguage(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	runForEachLanguage(t, func(t *testing.T, current library) {
+		output, err := current.newCommand(t, newTarget(cluster), "lifecycle").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+}

@@ -173,23 +173,22 @@ func TestTransfers_ConserveMoneyUnderFaults(t *testing.T) {
 		}
 	}
 
-	injectActions := func(phase string, interval int, injected ...action) {
+	setActions := func(probability float64, injected ...action) {
 		for _, b := range banks {
-			attemptCount := 0
 			b.proxies.setActions(func(*onelogv1.Request) action {
-				if attemptCount++; attemptCount%interval == 0 {
-					return injected[attemptCount/interval%len(injected)]
+				if rand.Float64() < probability {
+					return injected[rand.IntN(len(injected))]
 				}
 				return action{}
 			})
 		}
-		waitForProgress(t, banks, phase)
-		for _, b := range banks {
-			b.proxies.clearActions()
-		}
 	}
-	injectActions("lost replies", 20, lostReply, unknownReply)
-	for index, fault := range []struct {
+	setActions(0.1, lostReply, unknownReply, overloaded)
+	for _, b := range banks {
+		devtest.WaitUntil(t, b.name+" loses replies", func() bool { return t.Failed() || b.proxies.lossCount.Load() >= 5 })
+	}
+	setActions(0)
+	for _, fault := range []struct {
 		name       string
 		start, end func(uint32) error
 	}{
@@ -200,16 +199,15 @@ func TestTransfers_ConserveMoneyUnderFaults(t *testing.T) {
 		waitForProgress(t, banks, fault.name)
 		require.NoError(t, fault.end(nodeID))
 		devtest.WaitReady(t, cluster.Cluster)
-		waitForProgress(t, banks, fmt.Sprint("the end of fault ", index))
+		waitForProgress(t, banks, "the return of "+fault.name)
 	}
 	overloadCluster(t, cluster)
-	injectActions("refusals", 2, overloaded, overloaded, unknownReply)
+	waitForProgress(t, banks, "the end of the overload")
 
 	stopWorkers()
 	workers.Wait()
 	for _, b := range banks {
 		b.checkRecords()
-		assert.NotZero(t, b.proxies.lossCount.Load())
 	}
 }
 

@@ -70,8 +70,15 @@ func TestMain(m *testing.M) {
 	devtest.RunMain(m)
 }
 
-func runForEachLibrary(t *testing.T, test func(*testing.T, library)) {
-	for _, current := range libraries {
+func runForEachLibrary(t *testing.T, test func(*testing.T, library)) { runForEach(t, libraries, test) }
+
+// runForEachLanguage runs test once for each directory in clients/.
+func runForEachLanguage(t *testing.T, test func(*testing.T, library)) {
+	runForEach(t, slices.DeleteFunc(slices.Clone(libraries), func(current library) bool { return current.name != current.language }), test)
+}
+
+func runForEach(t *testing.T, selected []library, test func(*testing.T, library)) {
+	for _, current := range selected {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
 			test(t, current)

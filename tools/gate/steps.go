@@ -41,6 +41,7 @@ var steps = []step{
 	}},
 	{"mutation", nil, (*planner).planMutations},
 	{"external", []string{"chromium", "curl", "git", "grpc_python_plugin", "jq", "npm", "protoc"}, (*planner).planExternalTests},
+	{"clients", []string{"git", "mypy", "protoc"}, (*planner).planClientChecks},
 	{"limits", nil, func(p *planner) error {
 		return p.planSuite(suite{packagePatterns: []string{"./" + limitPackage}, namePattern: ".", tags: "external"})
 	}},
@@ -95,7 +96,7 @@ func (p *planner) planScriptLint() error {
 	addFileCheck("pyflakes", `git ls-files -z '*.py' | xargs -0 pyflakes3`)
 	addFileCheck("shellcheck", `git grep -lzE '^#!/.*\b(ba)?sh$' -- ':!*.md' ':!*.go' | xargs -0 shellcheck`)
 	// The gRPC library and the generated code have no type stubs.
-	addFileCheck("mypy", `git ls-files -z '*.py' ':!test/' | xargs -0 mypy --cache-dir="$TMPDIR" `+
+	addFileCheck("mypy", `git ls-files -z '*.py' ':!test/' ':!clients/' | xargs -0 mypy --cache-dir="$TMPDIR" `+
 		`--disallow-untyped-defs --ignore-missing-imports --follow-imports=silent test/repro/run.py`)
 	return nil
 }
@@ -116,6 +117,21 @@ func (p *planner) planExternalTests() error {
 	return p.planSuite(suite{
 		packagePatterns: []string{"./examples", "./test/manual", "./test/monitoring", "./test/compatibility"},
 		namePattern:     "^TestExternal", tags: "external", prerequisites: []*job{python, node},
+	})
+}
+
+// planClientChecks builds and installs each library in clients/, lints it, and runs the conformance suite.
+func (p *planner) planClientChecks() error {
+	directory := filepath.Join(p.workDirectory, p.step, "libraries")
+	var installs []*job
+	for _, language := range []string{"python"} {
+		install := p.addPrerequisite(toolClass, "install:"+language, "clients/install.sh", language, directory)
+		p.addJob(toolClass, "lint:"+language, filepath.Join(directory, language, "lint")).prerequisites = []*job{install}
+		installs = append(installs, install)
+	}
+	return p.planSuite(suite{
+		packagePatterns: []string{"./test/conformance"}, namePattern: ".", tags: "external",
+		testEnvironment: []string{"CLIENTS_INSTALL_DIRECTORY=" + directory}, prerequisites: installs,
 	})
 }
 

@@ -41,6 +41,7 @@ type suite struct {
 	// hasRaceDetector omits the tests that start servers, with -short. .ci/soak runs those with the race detector.
 	hasRaceDetector bool
 	testArguments   []string
+	testEnvironment []string
 	// prerequisites precede the tests, but not their builds.
 	prerequisites []*job
 }
@@ -114,10 +115,10 @@ func (p *planner) newTestJob(s suite, current testPackage, binary string) job {
 		class: unitClass, step: p.step, packagePath: current.path, directory: current.path,
 		isCheck: true, isDivisible: !current.startsServers,
 		arguments: slices.Concat([]string{binary, "-test.v", "-test.paniconexit0", "-test.timeout=" + p.testTimeout.String()}, s.testArguments),
-		environment: []string{
+		environment: append([]string{
 			"GOFLAGS=" + os.Getenv("GOFLAGS") + " -tags=" + s.tags,
 			"DEVTEST_BINARY_DIRECTORY=" + filepath.Dir(binary),
-		},
+		}, s.testEnvironment...),
 	}
 	if s.hasRaceDetector {
 		// By default each process sleeps for a second before it exits.
