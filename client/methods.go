@@ -24,6 +24,8 @@ type Record struct {
 	Version uint64
 	// ExpiresAt is set by a get or scan of a record with a TTL.
 	ExpiresAt time.Time
+	// IsErased is set instead of the fields above, in the repeat of a write whose partition was erased since.
+	IsErased bool
 }
 
 // newRecord copies the value, which would otherwise retain its whole batch. The result's own key replaces key.
@@ -31,7 +33,7 @@ func newRecord(key string, result *onelogv1.Result) Record {
 	if len(result.Key) > 0 {
 		key = string(result.Key)
 	}
-	record := Record{Key: key, Value: bytes.Clone(result.Value), Counter: result.Counter, Version: result.Version}
+	record := Record{Key: key, Value: bytes.Clone(result.Value), Counter: result.Counter, Version: result.Version, IsErased: result.IsErased}
 	if result.ExpiresAtMs != 0 {
 		record.ExpiresAt = time.UnixMilli(int64(result.ExpiresAtMs))
 	}
@@ -74,6 +76,13 @@ func (c *Client) CompareAndSet(ctx context.Context, key string, expected, value 
 // Append creates a record under prefix plus 20 digits that only grow, and returns its Key and Version. It takes WithTTL.
 func (c *Client) Append(ctx context.Context, prefix string, value []byte, options ...Option) (Record, error) {
 	return c.executeOperation(ctx, Append(prefix, value, options...))
+}
+
+// Erase atomically removes every record of the partition of key, without running OnExpiry, and the values in
+// the stored results of its idempotency keys. The servers finish an erasure whose outcome is unknown, if it has begun.
+func (c *Client) Erase(ctx context.Context, key string, options ...Option) error {
+	_, err := c.executeOperation(ctx, Operation{kind: request.Erase, key: key, options: options})
+	return err
 }
 
 // Resolution is the final result of the write with an idempotency key.

@@ -117,6 +117,14 @@ groups:
           summary: "The on_expiry of a record cannot apply on {{ $value }} shards"
           description: "The record stays, so a hold is not refunded. 'onelog status --json' names it as blocked_expiry_key."
           runbook: docs/runbooks/expiry-blocked.md
+      - alert: OneLogExpirySuspended
+        expr: sum by (job) (onelog_suspended_expiry_shards) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Overdue on_expiry is suspended on {{ $value }} shards"
+          description: "Holds are not refunded until an import ends, or until 'onelog resume' after a restore or a recovery."
+          runbook: docs/runbooks/expiry-suspended.md
       - alert: OneLogAwaitsAcceptClock
         expr: max by (job) (onelog_awaits_accept_clock) > 0
         for: 1m

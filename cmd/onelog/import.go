@@ -28,10 +28,11 @@ const standardStream = "-"
 
 type importCommand struct {
 	*cobra.Command
-	flags                     *clientFlags
-	inputPath, checkpointPath string
-	format                    string
-	check, restart            bool
+	flags                      *clientFlags
+	inputPath, checkpointPath  string
+	format                     string
+	check, restart, isIfAbsent bool
+	rate                       float64
 	// checkpoint and checkpointLock are set once an import that can resume has started.
 	checkpoint     *bulk.Checkpoint
 	checkpointLock io.Closer
@@ -57,6 +58,8 @@ record is written twice. An export that lacks its last line is an error.`,
 	c.flags = addAdminFlags(c.Command, transferTimeout)
 	c.Flags().BoolVar(&c.check, "check", false, "validate every line and write nothing; needs no cluster")
 	c.Flags().StringVar(&c.format, "format", "", "jsonl or csv (default: csv for a name that ends in .csv or .csv.gz, else jsonl)")
+	c.Flags().BoolVar(&c.isIfAbsent, "if-absent", false, "keep the records that exist, so that the first line of a key wins")
+	c.Flags().Float64Var(&c.rate, "rate", 0, "records per second; 0 means no limit")
 	c.Flags().BoolVar(&c.restart, "restart", false, "start at the first line instead of resuming")
 	c.Flags().StringVar(&c.checkpointPath, "checkpoint", "", "`file` that records the progress (default: in the user's cache directory; none for a pipe)")
 	c.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -72,6 +75,9 @@ func (c *importCommand) runImport() error {
 	}
 	if !slices.Contains([]string{"", "jsonl", "csv"}, c.format) {
 		return fmt.Errorf("--format is %q, expected jsonl or csv", c.format)
+	}
+	if !(c.rate >= 0) {
+		return fmt.Errorf("--rate is %v, expected a number of records per second, or 0", c.rate)
 	}
 	file, size, err := openImportFile(c.inputPath)
 	if err != nil {
@@ -112,6 +118,9 @@ func (c *importCommand) printSummary(verb string, summary bulk.ImportSummary, du
 	message := fmt.Sprintf("%s %d records in %.1f s (%.0f per second).", verb, summary.RecordCount, duration.Seconds(), float64(summary.RecordCount)/duration.Seconds())
 	if summary.ExpiredCount > 0 {
 		message += fmt.Sprintf(" %d of them had already expired.", summary.ExpiredCount)
+	}
+	if summary.ExistingCount > 0 {
+		message += fmt.Sprintf(" %d of them were left out, because their keys exist.", summary.ExistingCount)
 	}
 	if summary.NewVersionCount > 0 {
 		message += fmt.Sprintf(" %d records got a new version, because their keys may have had the imported one in this cluster.", summary.NewVersionCount)
@@ -190,23 +199,29 @@ func (c *importCommand) importIntoCluster(input io.Reader, size int64, options b
 	return summary, nil
 }
 
-func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
-	ctx, cancel := context.WithTimeout(c.Context(), c.flags.retryTimeout)
+// connectStore returns a client, which the caller closes, and the routing from before its first write.
+func connectStore(ctx context.Context, flags *clientFlags) (*client.Client, *onelogv1.Routing, error) {
+	ctx, cancel := context.WithTimeout(ctx, flags.retryTimeout)
 	defer cancel()
-	routing, err := c.flags.findCluster(ctx)
+	routing, err := flags.findCluster(ctx)
 	if err != nil {
-		return bulk.ImportSummary{}, err
+		return nil, nil, err
 	}
-	config, err := c.flags.getClientConfig()
+	config, err := flags.getClientConfig()
 	if err != nil {
-		return bulk.ImportSummary{}, err
+		return nil, nil, err
 	}
 	store, err := client.New(ctx, config)
+	return store, routing, err
+}
+
+func (c *importCommand) writeRecords(input io.Reader, size int64) (bulk.ImportSummary, error) {
+	store, routing, err := connectStore(c.Context(), c.flags)
 	if err != nil {
 		return bulk.ImportSummary{}, err
 	}
 	defer store.Close()
-	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), Timeout: c.flags.retryTimeout}
+	options := bulk.ImportOptions{Store: store, ShardCount: uint32(len(routing.Shards)), Timeout: c.flags.retryTimeout, IsIfAbsent: c.isIfAbsent, Rate: c.rate}
 	if size < 0 && c.checkpointPath == "" {
 		return c.importIntoCluster(input, size, options, routing)
 	}

@@ -122,5 +122,8 @@ func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.
 	if slices.ContainsFunc(result.Shards, func(shard recovery.Shard) bool { return shard.RefusesWrites }) {
 		fmt.Fprintln(table, "A shard with too few voters refuses writes until its other nodes are rebuilt, or set-replicas lowers the replica count.")
 	}
+	if result.HistoryNumber != 0 {
+		fmt.Fprintln(table, resumeAdvice)
+	}
 	return table.Flush()
 }

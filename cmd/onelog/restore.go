@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/backup"
@@ -31,6 +33,7 @@ After an interruption, the same command resumes.`,
 		if err != nil {
 			return err
 		}
+		fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
 		return printNewCluster(command, flags, "Restored", topology)
 	}
 	return command

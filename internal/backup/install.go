@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,7 +11,9 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -40,6 +43,8 @@ type Installation struct {
 	Conditions map[uint32]*nodev1.RecoveryCondition
 	// LastExpiryMs is the last expiry time of the source's data records. It is 0 if the source is from another cluster.
 	LastExpiryMs uint64
+	// LossTime follows the entries that the shard has lost. It is zero if all shards return to one cut.
+	LossTime time.Time
 }
 
 // CreateMembership returns voters on the nodes, with IDs from firstID.
@@ -112,6 +117,7 @@ func (i Installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc)
 		state := &nodev1.AppliedState{Index: 1, Term: 1, Membership: i.Membership}
 		if i.ShardID != keyspace.MetadataShard {
 			state.LastVersion = i.RaiseCounter(0)
+			i.suspendShard(state)
 		}
 		return snapshot.WriteEmpty(state, send)
 	}
@@ -122,8 +128,16 @@ func (i Installation) writeSnapshot(ctx context.Context, send snapshot.SendFunc)
 			state.Membership = membership
 			// Lost writes may have deleted keys, so the fence is no longer valid.
 			state.LastVersion, state.ImportFence = i.RaiseCounter(state.LastVersion), nil
+			i.suspendShard(state)
 		}, send)
 	})
+}
+
+// suspendShard makes the work that may depend on lost entries wait for the operator. Earlier format versions have none.
+func (i Installation) suspendShard(state *nodev1.AppliedState) {
+	if format.GetVersion(i.Topology) > format.PreviousVersion {
+		kv.Suspend(state, uint64(max(i.LossTime.UnixMilli(), 0)))
+	}
 }
 
 // computeExpiryDelays returns one delay that covers those of source and the change to the new voters, or none.

@@ -66,6 +66,9 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 			Membership:   CreateMembership(topology, getNodeIDs(shardID), 1, topology.ClusterId),
 			RaiseCounter: func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.VersionGap },
 		}
+		if manifest.CutTime.IsZero() {
+			installation.LossTime = manifest.EndTime
+		}
 		if shardID != keyspace.MetadataShard {
 			installation.Source = &directory
 		}

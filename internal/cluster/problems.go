@@ -30,7 +30,7 @@ func (s *Status) listProblems() []Problem {
 		describeReplicas(s.DisconnectedVoters, "voters have no contact with their leaders",
 			"These voters receive no entries. If that lasts, restore the links between the peer addresses of those nodes."),
 		describeShards(SeverityDegraded, getShardIDs(s.TimeAheadShards), "shard time is ahead of the clocks on %s"),
-		s.listBlockedExpiries(),
+		s.listPaymentProblems(),
 		s.Repair.listProblems(),
 	)
 	if slices.Contains(s.LeaderlessShards, keyspace.MetadataShard) && len(s.LeaderlessShards) == 1 {
@@ -152,16 +152,24 @@ func (s *Status) listZoneProblems() []Problem {
 	return []Problem{problem}
 }
 
-func (s *Status) listBlockedExpiries() []Problem {
-	var shardIDs []uint32
-	for _, shard := range s.Shards {
-		if shard.BlockedExpiryKey != "" {
-			shardIDs = append(shardIDs, shard.ID)
-		}
-	}
-	problems := describeShards(SeverityWarning, shardIDs, "on_expiry cannot apply on %s")
+// warnAboutShards returns no problem unless a shard is affected. summaryFormat takes their count.
+func (s *Status) warnAboutShards(summaryFormat, advice string, isAffected func(ShardStatus) bool) []Problem {
+	affected := slices.DeleteFunc(slices.Clone(s.Shards), func(shard ShardStatus) bool { return !isAffected(shard) })
+	problems := describeShards(SeverityWarning, getShardIDs(affected), summaryFormat)
 	for index := range problems {
-		problems[index].Advice = `A counter that it increments is no integer or would overflow. "onelog status --json" names the record as blocked_expiry_key.`
+		problems[index].Advice = advice
 	}
 	return problems
+}
+
+// listPaymentProblems describes the work of the shards that holds money back.
+func (s *Status) listPaymentProblems() []Problem {
+	return slices.Concat(
+		s.warnAboutShards("on_expiry cannot apply on %s",
+			`A counter that it increments is no integer or would overflow. "onelog status --json" names the record as blocked_expiry_key.`,
+			func(shard ShardStatus) bool { return shard.BlockedExpiryKey != "" }),
+		s.warnAboutShards("overdue on_expiry is suspended on %s",
+			`Finish the import. After a restore or a recovery, reconcile the holds and run "onelog resume".`,
+			func(shard ShardStatus) bool { return shard.SuspendedExpiryKey != "" }),
+	)
 }

@@ -140,6 +140,8 @@ type ShardStatus struct {
 	TimeAheadMs uint64 `json:"time_ahead_ms"`
 	// BlockedExpiryKey is the quoted key of a record that stays after its expiry, because its on_expiry cannot apply.
 	BlockedExpiryKey string `json:"blocked_expiry_key,omitempty"`
+	// SuspendedExpiryKey is the quoted key of a record that stays after its expiry until a resume.
+	SuspendedExpiryKey string `json:"suspended_expiry_key,omitempty"`
 	// WriteCount and ReadCount are summed over the running replicas, each since
 	// its process started.
 	WriteCount uint64 `json:"write_count"`
@@ -387,6 +389,9 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 	shard.LeaderNodeID, shard.TimeAheadMs = report.Leader.NodeID, leader.TimeAheadMs
 	if len(leader.BlockedExpiryKey) > 0 {
 		shard.BlockedExpiryKey = fmt.Sprintf("%q", leader.BlockedExpiryKey)
+	}
+	if len(leader.SuspendedExpiryKey) > 0 {
+		shard.SuspendedExpiryKey = fmt.Sprintf("%q", leader.SuspendedExpiryKey)
 	}
 	nodes[shard.LeaderNodeID].LeaderCount++
 	for index, member := range leader.Membership.GetMembers() {

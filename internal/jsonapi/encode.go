@@ -19,6 +19,8 @@ type Record struct {
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	Version     uint64  `json:"version,string"`
 	ExpiresAt   string  `json:"expires_at,omitempty"`
+	// IsErased marks a stored result whose partition was erased since.
+	IsErased bool `json:"erased,omitempty"`
 }
 
 // Transaction is the reply to an applied transaction.
@@ -76,7 +78,7 @@ func FormatExpiry(result *onelogv1.Result) string {
 }
 
 func newRecord(result *onelogv1.Result, hasValue bool) Record {
-	record := Record{Version: result.Version, ExpiresAt: FormatExpiry(result)}
+	record := Record{Version: result.Version, ExpiresAt: FormatExpiry(result), IsErased: result.IsErased}
 	if len(result.Key) > 0 {
 		record.Key, record.KeyBase64 = encodeBytes(result.Key)
 	}
@@ -89,7 +91,7 @@ func newRecord(result *onelogv1.Result, hasValue bool) Record {
 // NewResult converts the result of an applied operation.
 func NewResult(operation *onelogv1.Operation, result *onelogv1.Result) Record {
 	record := newRecord(result, operation.Type == request.Get)
-	if operation.Type == request.Increment {
+	if operation.Type == request.Increment && !result.IsErased {
 		record.Value = new(strconv.FormatInt(result.Counter, 10))
 	}
 	return record
@@ -153,6 +155,8 @@ func NewError(message *onelogv1.Request, response *onelogv1.Response) Error {
 	record := newRecord(result, request.RevealsValue(operation))
 	var reason string
 	switch {
+	case result.IsErased:
+		reason = "the condition failed, and the partition was erased since"
 	case operation.Type == request.Increment && (result.Version != 0 || operation.Condition == onelogv1.Condition_CONDITION_NONE):
 		record = NewResult(operation, result)
 		reason = fmt.Sprintf("counter %d plus delta %d is outside the bounds", result.Counter, operation.Delta)

@@ -37,6 +37,11 @@ const (
 	tagNoDecision byte = 10
 	// tagIncrement is a delta, followed by the fields of tagRecord. entryReader reports it as tagRecord.
 	tagIncrement byte = 11
+	// tagErasure begins the erasure of a partition key, and tagNoErasure ends it.
+	tagErasure   byte = 20
+	tagNoErasure byte = 21
+	// tagSuspension replaces the Suspension.
+	tagSuspension byte = 22
 )
 
 // effect is one change of a shard's state. Only the fields of its tag are valid.

@@ -108,6 +108,10 @@ func (r *entryReader) readEffect(next *effect) bool {
 		next.graceBound = &nodev1.GraceBound{GraceMs: r.decoder.ReadUvarint(), RetentionEndMs: r.decoder.ReadUvarint()}
 	case tagRequest, tagIntent, tagDecision:
 		next.message = r.decoder.ReadBytes()
+	case tagSuspension:
+		next.message = r.decoder.ReadBytes()
+	case tagErasure, tagNoErasure:
+		next.key = r.decoder.ReadBytes()
 	case tagResolution, tagNoDecision:
 		next.id = r.decoder.ReadUint64()
 	default:

@@ -57,6 +57,10 @@ type Evaluator struct {
 	// minAppendVersion is above the keys that appends of this term have found in the tables.
 	minAppendVersion uint64
 	timers           sweepState
+	// suspension and erasures include the proposals.
+	suspension      *nodev1.Suspension
+	erasures        erasureList
+	erasurePosition erasurePosition
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
 	graceBounds graceBounds
@@ -80,6 +84,8 @@ func NewEvaluator(state *State, host Host) *Evaluator {
 		measuredAt:     host.GetServiceMilli(),
 		lastVersion:    state.lastVersion,
 		importFence:    state.importFence,
+		erasures:       state.erasures,
+		suspension:     state.suspension,
 		graceBounds:    state.graceBounds,
 		overflowExpiry: state.sessions.getOverflowExpiry(),
 	}
@@ -159,16 +165,19 @@ func (e *Evaluator) beginExecution(task *Task, now uint64, scratch *Scratch) {
 }
 
 func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Response {
-	if task.Request.Operations[0].Imported != nil {
+	switch first := task.Request.Operations[0]; {
+	case first.Imported != nil:
 		return e.executeImport(task, scratch)
+	case first.Type == request.Erase:
+		return e.executeErase(task)
+	case first.Type == request.Resume:
+		return e.executeResume(first.ImportId)
 	}
 	response := executeOperations(task.Request.Operations, e.requestTime, e.lastVersion, scratch)
 	for _, change := range scratch.writes {
 		e.lastVersion = max(e.lastVersion, change.record.Version)
 		e.lastExpiry = max(e.lastExpiry, change.record.ExpiresAt)
-		mayBecomeAbsent := change.record.Version == 0 || change.record.ExpiresAt != 0
-		keepsFence := task.isExpiry && e.isImportedUnderFence(scratch.records[0])
-		if mayBecomeAbsent && !keepsFence || len(change.record.Extension) > 0 {
+		if change.record.Version == 0 || change.record.ExpiresAt != 0 {
 			e.removeFence()
 		}
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], change.record)

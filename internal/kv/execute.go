@@ -147,7 +147,7 @@ func newPutRecord(operation *onelogv1.Operation, time requestTime) keyspace.Reco
 		next.ExpiresAt = time.deadline
 	}
 	if operation.Type == request.PutWithOnExpiry {
-		next.ExpiresAt, next.Extension = 0, encodeExtension(next.ExpiresAt, operation.OnExpiry)
+		next.ExpiresAt, next.Extension = 0, encodeExtension(next.ExpiresAt, operation)
 	}
 	return next
 }

@@ -44,9 +44,9 @@ type expiryTask struct {
 	timerKey []byte
 }
 
-func encodeExtension(deadline uint64, onExpiry []byte) []byte {
+func encodeExtension(deadline uint64, put *onelogv1.Operation) []byte {
 	// Marshaling cannot fail.
-	encoded, _ := (&nodev1.RecordExtension{DeadlineMs: deadline, OnExpiry: onExpiry}).MarshalVT()
+	encoded, _ := (&nodev1.RecordExtension{DeadlineMs: deadline, OnExpiry: put.OnExpiry, ImportId: put.ImportId}).MarshalVT()
 	return encoded
 }
 
@@ -123,7 +123,9 @@ func (w *expiryWork) fetchRecords(reader RecordReader, keyBuffer []byte) error {
 // ExpireRecords adds the expiry of the task's due records to the open entry. It returns false if
 // Task.FetchRecords must run for some of them.
 func (e *Evaluator) ExpireRecords(task *Task, now uint64, scratch *Scratch) bool {
-	if task.HasDueRecords() {
+	if task.IsSweep() && task.expiries.sweep.erasure != nil {
+		e.logErasureStep(task.expiries.sweep.erasure, now, scratch)
+	} else if task.HasDueRecords() {
 		task.expiries.pending = slices.DeleteFunc(task.expiries.pending, func(pending *expiryTask) bool { return e.expireRecord(pending, now, scratch) })
 	}
 	return !task.HasDueRecords()
@@ -134,7 +136,11 @@ func (e *Evaluator) expireRecord(task *expiryTask, now uint64, scratch *Scratch)
 		return false
 	}
 	current, key, isBlocked := scratch.records[0], task.Request.Operations[0].Key, false
-	if isDue(current, now) {
+	if isDue(current, now) && !e.erasures.containsKey(key) {
+		if e.isSuspended(current) {
+			e.timers.suspendedKey = key
+			return true
+		}
 		if task.version != current.Version {
 			task.version = current.Version
 			task.setOperations(key, request.DecodeOnExpiry(decodeExtension(current).OnExpiry))
@@ -145,6 +151,9 @@ func (e *Evaluator) expireRecord(task *expiryTask, now uint64, scratch *Scratch)
 		}
 		e.beginExecution(&task.Task, now, scratch)
 		isBlocked = e.executeRequest(&task.Task, scratch).Outcome != request.Applied
+	}
+	if bytes.Equal(e.timers.suspendedKey, key) {
+		e.timers.suspendedKey = nil
 	}
 	if isBlocked {
 		e.timers.blockedKey = key

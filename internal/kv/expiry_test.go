@@ -41,11 +41,11 @@ func (s *testShard) listRecords() mapEngine {
 
 // scanTimers returns nil unless a sweep is due.
 func (s *testShard) scanTimers() *Task {
-	if !s.state.HasTimers() || !s.evaluator.IsSweepDue(s.now) {
+	if !s.state.MayNeedSweep() || !s.evaluator.IsSweepDue(s.now) {
 		return nil
 	}
 	task, view := &Task{}, &boundedView{records: s.listRecords()}
-	s.evaluator.BeginSweep(task, s.now)
+	s.evaluator.BeginSweep(task, s.now, 1)
 	view.lower, view.upper = task.GetScanBounds()
 	_, _, err := task.ScanRecords(view, s.state.time, s.now)
 	require.NoError(s.t, err)

@@ -36,14 +36,20 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		current = keyspace.Record{}
 	}
 	// A caller may already have seen an existing idempotency record.
-	isEqual := next.ExpiresAt == current.ExpiresAt && bytes.Equal(next.Value, current.Value) && bytes.Equal(next.Extension, current.Extension)
+	isEqual := current.Version != 0 && imported.Version <= current.Version && hasEqualContent(next, current)
 	switch {
+	case current.Version != 0 && operation.Condition == onelogv1.Condition_CONDITION_ABSENT:
+		response.Outcome, response.Results[0].Version = request.ConditionFailed, current.Version
+		return response
 	case current.Version != 0 && isResult:
 		response.Results[0].Version = 1
 		return response
-	case current.Version != 0 && isEqual && imported.Version <= current.Version:
+	case isEqual && bytes.Equal(next.Extension, current.Extension):
 		response.Results[0].Version = current.Version
 		return response
+	case isEqual:
+		// An earlier import has written the record, and may never end.
+		next.Version = current.Version
 	case isResult:
 		// The exported expiry includes the grace period.
 		next.Version = 1
@@ -58,6 +64,12 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		e.startTimer(task, operation.Key, next, scratch)
 	}
 	return response
+}
+
+// hasEqualContent reports whether two records differ at most in their versions and their imports.
+func hasEqualContent(a, b keyspace.Record) bool {
+	first, second := decodeExtension(a), decodeExtension(b)
+	return a.ExpiresAt == b.ExpiresAt && bytes.Equal(a.Value, b.Value) && first.DeadlineMs == second.DeadlineMs && bytes.Equal(first.OnExpiry, second.OnExpiry)
 }
 
 // convertRetention returns the stored expiry of an idempotency record that expires at deadline.
@@ -82,7 +94,8 @@ func (e *Evaluator) assignImportedVersion(operation *onelogv1.Operation, current
 	}
 	e.lastVersion = max(e.lastVersion, version)
 	switch {
-	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0:
+	case operation.ExpiresAtMs == 0 && operation.TtlMs == 0, operation.Type == request.PutWithOnExpiry:
+		// A logged deletion ends a record with on_expiry, and removes the fence then.
 	case operation.TtlMs != 0 || imported.ImportId == 0 || currentVersion != 0 || version != imported.Version:
 		// The expiry would hide a version, or a content, that the import's input does not contain.
 		e.removeFence()
@@ -102,12 +115,6 @@ func (e *Evaluator) ensureFence(importID uint64) *nodev1.ImportFence {
 
 func (e *Evaluator) setFence(fence *nodev1.ImportFence) {
 	e.importFence, e.entry = fence, appendFenceEffect(e.entry, fence, e.lastVersion)
-}
-
-// isImportedUnderFence reports whether the import that the fence names has stored record, which has on_expiry. Every other
-// write of such a record removes the fence. Its expiry may keep the fence, because that import lists no key that it changes later.
-func (e *Evaluator) isImportedUnderFence(record keyspace.Record) bool {
-	return e.importFence != nil && record.Version > e.importFence.Version
 }
 
 // removeFence accompanies a write that makes a key absent, now or at its expiry.

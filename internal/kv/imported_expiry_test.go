@@ -17,18 +17,30 @@ func (s *testShard) importHold(importID uint64, key string, version uint64) uint
 	require.Nil(s.t, request.SetOnExpiry(message.Operations[0], []*onelogv1.Operation{
 		{Type: request.Increment, Key: []byte(refundKey), Delta: 1}, {Type: request.Put, Key: []byte(key), TtlMs: 5},
 	}))
+	message.Operations[0].ImportId = importID
 	message.Operations[0].Imported, message.Operations[0].ExpiresAtMs = &onelogv1.Imported{Version: version, ImportId: importID}, s.now+5
 	return s.executeRequest(message).Results[0].Version
 }
 
-func TestImportedPut_KeepsVersionsWhileItsOwnRecordsRunOnExpiry(t *testing.T) {
+func (s *testShard) resumeImport(importID uint64) {
+	s.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resume, Key: []byte("{p}"), ImportId: importID}}})
+}
+
+func TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume(t *testing.T) {
 	shard := newTestShard(t)
 	for index, version := range []uint64{100, 7, 1, 300, 8} {
 		require.Equal(t, version, shard.importHold(1, fmt.Sprint("{p}/hold/", index), version))
 		shard.now += 10
 		shard.sweepAll()
-		require.Equal(t, fmt.Sprint(index+1), string(shard.readRecord(refundKey).Value))
 	}
+	shard.resumeImport(2)
+	shard.sweepAll()
+	require.Zero(t, shard.readRecord(refundKey).Version)
+	require.NotEmpty(t, shard.evaluator.GetSuspendedExpiryKey())
+	shard.resumeImport(1)
+	shard.sweepAll()
+	require.Equal(t, "5", string(shard.readRecord(refundKey).Value))
+	require.Empty(t, shard.evaluator.GetSuspendedExpiryKey())
 }
 
 func TestImportedPut_NeverReusesAVersionThatOnExpiryHasRemoved(t *testing.T) {
@@ -60,6 +72,7 @@ func TestImportedPut_NeverReusesAVersionThatOnExpiryHasRemoved(t *testing.T) {
 				}))
 				requireHigher(t, key, shard.executeRequest(message).Results[0].Version)
 			},
+			"resume": func(t *rapid.T) { shard.resumeImport(rapid.Uint64Range(0, 4).Draw(t, "importID")) },
 			"expire": func(*rapid.T) { shard.now += 10; shard.sweepAll() },
 		})
 	})

@@ -34,7 +34,7 @@ const (
 	// ReadNeedsStep means that a scan has passed only deleted and expired records
 	// so far. ScanRecords must run again on the same view.
 	ReadNeedsStep
-	// ReadNeedsExpiry means that a record with on_expiry is due. The leader must run that first.
+	// ReadNeedsExpiry means that a record with on_expiry is due, or that the partition is being erased. The leader must finish that first.
 	ReadNeedsExpiry
 )
 
@@ -63,12 +63,7 @@ func (t *Task) GetScanBounds() (lower, upper []byte) {
 	}
 	scan := t.Request.Scan
 	lower = keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.Prefix)
-	// The kind byte is below 0xFF, so a successor exists.
-	upper = bytes.Clone(lower)
-	for upper[len(upper)-1] == 0xFF {
-		upper = upper[:len(upper)-1]
-	}
-	upper[len(upper)-1]++
+	upper = getPrefixEnd(lower)
 	if bytes.Compare(scan.StartAfter, scan.Prefix) >= 0 {
 		lower = append(keyspace.AppendKey(nil, t.slot, keyspace.KindData, scan.StartAfter), 0)
 	}
@@ -83,6 +78,16 @@ func (t *Task) GetScanBounds() (lower, upper []byte) {
 	return lower, upper
 }
 
+// getPrefixEnd returns the lowest key above all that start with an engine key. Its kind byte is below 0xFF, so one exists.
+func getPrefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xFF {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
 // RecordWalker visits the live records of a key range in the scan's order. A step that has
 // passed many dead records returns the key after which the next one continues.
 type RecordWalker interface {
@@ -92,7 +97,9 @@ type RecordWalker interface {
 // ScanRecords reads one page, in one step, from a view of GetScanBounds that was
 // taken at shardTime. It runs outside the worker.
 func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint64) (*onelogv1.Response, ReadStatus, error) {
-	if t.IsSweep() {
+	if t.IsSweep() && t.expiries.sweep.erasure != nil {
+		return nil, ReadDone, t.expiries.sweep.erasure.scanPartition(view, shardTime)
+	} else if t.IsSweep() {
 		return nil, ReadDone, t.expiries.scanTimers(view, shardTime)
 	}
 	limit := cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit)

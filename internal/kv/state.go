@@ -45,6 +45,11 @@ type State struct {
 	timerPrefix []byte
 	// firstNewTimerMs is the earliest time of the timers that were applied since the last sweep began, or 0.
 	firstNewTimerMs uint64
+
+	erasures     erasureList
+	erasureEndMs uint64
+	// suspension is immutable, or nil.
+	suspension *nodev1.Suspension
 }
 
 // NewState returns the state that follows a flush or a snapshot.
@@ -66,6 +71,9 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 
 		timerPrefix:  applied.TimerPrefix,
 		transactions: newTransactionTable(applied),
+		erasures:     applied.Erasures,
+		erasureEndMs: applied.ErasureEndMs,
+		suspension:   applied.Suspension,
 
 		lastInheritedExpiry: applied.LastInheritedExpiryMs,
 	}, nil
@@ -90,6 +98,16 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 			s.importFence, s.lastVersion = next.fence, max(s.lastVersion, next.lastVersion)
 			continue
 		case tagRequest:
+			continue
+		case tagSuspension:
+			if err := s.applySuspension(next.message); err != nil {
+				return false, err
+			}
+			continue
+		case tagErasure, tagNoErasure:
+			if err := s.applyErasure(&next); err != nil {
+				return false, err
+			}
 			continue
 		case tagIntent, tagResolution, tagDecision, tagNoDecision:
 			if err := s.transactions.applyEffect(&next); err != nil {
@@ -147,6 +165,9 @@ func (s *State) Export() *nodev1.AppliedState {
 		GraceBounds:    s.graceBounds,
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
 		TimerPrefix:    s.timerPrefix,
+		Erasures:       s.erasures,
+		ErasureEndMs:   s.erasureEndMs,
+		Suspension:     s.suspension,
 		Intents:        listByID(s.transactions.intents),
 		Decisions:      listByID(s.transactions.decisions),
 

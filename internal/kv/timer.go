@@ -25,11 +25,13 @@ const (
 // examine a key at a time. It is harmless if the key has changed, so no write of that key has to find it.
 //
 // Invariant: each timer that the term has not ended is at or after position, or is covered by State.firstNewTimerMs,
-// or is not applied yet. A term begins at the first key, because the entries that ended timers before may be lost.
+// is not applied yet, or belongs to a suspended record. A term begins at the first key, because the entries that ended timers before may be lost.
 type sweepState struct {
 	// position is a timer's engine key without the prefix, or nil before the first sweep.
-	position   []byte
-	blockedKey []byte
+	position                 []byte
+	blockedKey, suspendedKey []byte
+	// wasErasure is set if the last sweep was a step of an erasure. The two kinds alternate while both are due.
+	wasErasure bool
 }
 
 // sweepRange is the engine keys [lower, upper) of one sweep, which ends the timers up to now.
@@ -38,6 +40,8 @@ type sweepRange struct {
 	now          uint64
 	// nextPosition is set by scanTimers.
 	nextPosition []byte
+	// erasure is set if the sweep is a step of an erasure instead.
+	erasure *erasureStep
 }
 
 func encodeTimerTime(timeMs uint64) []byte { return binary.BigEndian.AppendUint64(nil, timeMs) }
@@ -48,9 +52,12 @@ func getTimerTime(timerKey []byte) uint64 {
 
 // startTimer accompanies the put of a record with on_expiry.
 func (e *Evaluator) startTimer(task *Task, key []byte, record keyspace.Record, scratch *Scratch) {
-	deadline := decodeExtension(record).DeadlineMs
+	extension := decodeExtension(record)
+	deadline := extension.DeadlineMs
+	e.suspendImport(extension.ImportId)
 	e.lastExpiry = max(e.lastExpiry, deadline)
-	e.logTimer(task.timerSlot, deadline, key, scratch)
+	// An earlier time would send the sweeps back over the timers of suspended records.
+	e.logTimer(task.timerSlot, max(deadline, e.time.Deadline), key, scratch)
 }
 
 func (e *Evaluator) logTimer(slot uint16, timeMs uint64, key []byte, scratch *Scratch) {
@@ -95,21 +102,34 @@ func (s *State) coverTimer(timeMs uint64) {
 	s.firstNewTimerMs = min(cmp.Or(s.firstNewTimerMs, timeMs), timeMs)
 }
 
-// HasTimers reports whether the shard has ever had a record with on_expiry.
-func (s *State) HasTimers() bool { return len(s.timerPrefix) > 0 }
+// MayNeedSweep reports whether the shard has ever had a record with on_expiry, or is erasing a partition.
+func (s *State) MayNeedSweep() bool { return len(s.timerPrefix) > 0 || len(s.erasures) > 0 }
 
-// BeginSweep prepares a zero task as a scan of the timers, right after IsSweepDue. The caller
+// BeginSweep prepares a zero task as a scan of the timers or a step of an erasure, right after IsSweepDue. The caller
 // takes the task's view before it applies another entry, and runs one sweep at a time.
-func (e *Evaluator) BeginSweep(task *Task, now uint64) {
+func (e *Evaluator) BeginSweep(task *Task, now uint64, maxStepSize int) {
 	prefix := e.state.timerPrefix
 	task.Request = &onelogv1.Request{Scan: &onelogv1.ScanRequest{}}
+	e.timers.wasErasure = e.erasurePosition.partitionKey != nil && (!e.timers.wasErasure || !e.isTimerDue(now))
+	if e.timers.wasErasure {
+		task.expiries = &expiryWork{sweep: e.newErasureSweep(maxStepSize)}
+		return
+	}
 	task.expiries = &expiryWork{sweep: &sweepRange{
 		lower: slices.Concat(prefix, e.timers.position), upper: slices.Concat(prefix, encodeTimerTime(math.MaxUint64)), now: now,
 	}}
 }
 
-// IsSweepDue reports whether a timer may be due at now. No sweep may be in progress.
+// IsSweepDue reports whether a timer may be due at now, or an erasure can continue. No sweep may be in progress.
 func (e *Evaluator) IsSweepDue(now uint64) bool {
+	hasErasure := e.findErasure()
+	return e.isTimerDue(now) || hasErasure
+}
+
+func (e *Evaluator) isTimerDue(now uint64) bool {
+	if len(e.state.timerPrefix) == 0 {
+		return false
+	}
 	if e.timers.position == nil {
 		e.timers.position = encodeTimerTime(0)
 	}
@@ -121,7 +141,11 @@ func (e *Evaluator) IsSweepDue(now uint64) bool {
 }
 
 // FinishSweep follows the ExpireRecords that has left no record of a sweep.
-func (e *Evaluator) FinishSweep(task *Task) { e.timers.position = task.expiries.sweep.nextPosition }
+func (e *Evaluator) FinishSweep(task *Task) {
+	if sweep := task.expiries.sweep; sweep.erasure == nil {
+		e.timers.position = sweep.nextPosition
+	}
+}
 
 // IsSweep reports whether the task comes from BeginSweep.
 func (t *Task) IsSweep() bool { return t.expiries != nil && t.expiries.sweep != nil }

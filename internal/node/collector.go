@@ -93,9 +93,10 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 
 func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 	var leaderCount, leaderlessCount, waitingCount, throttledCount, catchingUpCount, damagedCount, replayedCount, maxLag, maxTimeAheadMs uint64
-	var blockedExpiryCount uint64
+	var blockedExpiryCount, suspendedExpiryCount uint64
 	for _, replica := range status.Replicas {
 		blockedExpiryCount += countIf(len(replica.BlockedExpiryKey) > 0)
+		suspendedExpiryCount += countIf(len(replica.SuspendedExpiryKey) > 0)
 		leaderCount += countIf(replica.IsLeader)
 		leaderlessCount += countIf(replica.LeaderNodeId == 0)
 		waitingCount += countIf(replica.LeaderNodeId == 0 && replica.WaitReason != "")
@@ -120,6 +121,7 @@ func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 	s.sendGauge("catching_up_replicas", "Replicas that have not caught up since they started.", catchingUpCount)
 	s.sendGauge("damaged_replicas", "Replicas that have failed a checksum, and are not repaired yet.", damagedCount)
 	s.sendGauge("blocked_expiry_shards", "Shards that this node leads, and that keep a due record because its on_expiry cannot apply.", blockedExpiryCount)
+	s.sendGauge("suspended_expiry_shards", "Shards that this node leads, and that keep a due record until a resume.", suspendedExpiryCount)
 	s.sendGauge("replayed_entries", "Log entries that the last recovery replayed.", replayedCount)
 	s.sendGauge("max_lag_entries", "Entries that the slowest voter lacks, among the shards that this node leads.", maxLag)
 	s.sendGauge("max_shard_time_ahead_seconds", "How far shard time is ahead of the clocks, among the shards that this node leads.", maxTimeAheadMs/1000)

@@ -194,6 +194,7 @@ func (r *Recovery) installShard(ctx context.Context, client *cluster.Client, sha
 		Connections: client.Connections, Topology: r.survey.Topology, ShardID: shard.ShardID,
 		Membership:   backup.CreateMembership(r.survey.Topology, shard.NodeIDs, r.HistoryNumber, r.HistoryNumber),
 		RaiseCounter: func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now) },
+		LossTime:     now,
 		Conditions:   make(map[uint32]*nodev1.RecoveryCondition),
 	}
 	for _, nodeID := range shard.NodeIDs {

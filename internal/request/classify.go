@@ -20,6 +20,8 @@ const (
 	Append          = onelogv1.OperationType_OPERATION_TYPE_APPEND
 	Resolve         = onelogv1.OperationType_OPERATION_TYPE_RESOLVE
 	PutWithOnExpiry = onelogv1.OperationType_OPERATION_TYPE_PUT_WITH_ON_EXPIRY
+	Erase           = onelogv1.OperationType_OPERATION_TYPE_ERASE
+	Resume          = onelogv1.OperationType_OPERATION_TYPE_RESUME
 )
 
 // Short names for the outcomes.
@@ -33,6 +35,11 @@ const (
 // IsPut reports whether operation is a put, with or without on_expiry.
 func IsPut(operation *onelogv1.Operation) bool {
 	return operation.GetType() == Put || operation.GetType() == PutWithOnExpiry
+}
+
+// IsErase reports whether request erases a partition.
+func IsErase(request *onelogv1.Request) bool {
+	return len(request.Operations) == 1 && request.Operations[0].Type == Erase
 }
 
 // IsReadOperation reports whether operation is a get or a check.

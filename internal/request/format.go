@@ -25,8 +25,10 @@ func findStatementFeature(request *onelogv1.Request) string {
 		switch {
 		case operation.Type == PutWithOnExpiry:
 			return "on_expiry"
+		case operation.Condition != onelogv1.Condition_CONDITION_NONE && (operation.Imported != nil || request.ImportPosition != nil):
+			return "an import with if_absent"
 		case operation.Type > Increment:
-			return "a check, append or resolve"
+			return "a check, append, resolve, erase or resume"
 		case operation.Type == Increment && (operation.TtlMs != 0 || operation.Condition != onelogv1.Condition_CONDITION_NONE):
 			return "an increment with if_present or ttl"
 		}

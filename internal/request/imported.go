@@ -35,7 +35,7 @@ var storableCodes = []onelogv1.ErrorCode{
 func validateImported(request *onelogv1.Request) *onelogv1.Error {
 	operation := request.Operations[0]
 	switch version := operation.Imported.Version; {
-	case !isUnconditionalPut(request):
+	case !isImportablePut(request):
 		return newMisplacedImportError()
 	case operation.Imported.VersionCounter > MaxVersionCounter:
 		return NewInvalidError("version_counter %d is outside the range 1 to %d", operation.Imported.VersionCounter, uint64(MaxVersionCounter))
@@ -62,16 +62,16 @@ func validateImported(request *onelogv1.Request) *onelogv1.Error {
 	return validateWrite(request)
 }
 
-func isUnconditionalPut(request *onelogv1.Request) bool {
+func isImportablePut(request *onelogv1.Request) bool {
 	return len(request.Operations) == 1 && IsPut(request.Operations[0]) &&
-		request.Operations[0].Condition == onelogv1.Condition_CONDITION_NONE && request.Idempotency == nil
+		request.Operations[0].Condition <= onelogv1.Condition_CONDITION_ABSENT && request.Idempotency == nil
 }
 
 // validateImportPosition checks a request that has an import position.
 func validateImportPosition(request *onelogv1.Request) *onelogv1.Error {
 	switch position := request.ImportPosition; {
-	case !isUnconditionalPut(request):
-		return NewInvalidError("import_position applies only to a request with one unconditional put and no idempotency")
+	case !isImportablePut(request):
+		return NewInvalidError("import_position applies only to a request with one put, no condition but CONDITION_ABSENT and no idempotency")
 	case position.EndsImport && (request.Operations[0].Imported != nil || len(request.Operations[0].Value) > 0):
 		return NewInvalidError("ends_import excludes imported and a value")
 	case position.ImportId == 0:
@@ -83,7 +83,7 @@ func validateImportPosition(request *onelogv1.Request) *onelogv1.Error {
 }
 
 func newMisplacedImportError() *onelogv1.Error {
-	return NewInvalidError("imported applies only to a request with one unconditional put and no idempotency")
+	return NewInvalidError("imported applies only to a request with one put, no condition but CONDITION_ABSENT and no idempotency")
 }
 
 // validateIdempotencyRecord admits only a value that a shard can later decode and return.

@@ -101,6 +101,9 @@ func validateFields(request *onelogv1.Request) (slot uint16, failure *onelogv1.E
 		if failure == nil && operation.Type == Resolve && (len(operations) > 1 || request.Idempotency == nil) {
 			failure = NewInvalidError("a resolve requires an idempotency key, and excludes other operations")
 		}
+		if failure == nil && (operation.Type >= Erase || operation.ImportId != 0) && len(operations) > 1 {
+			failure = NewInvalidError("an erase, a resume or an import_id excludes other operations")
+		}
 		if failure == nil && index > 0 {
 			failure = validatePartition(operations[0].Key, operation.Key)
 		}
@@ -140,14 +143,16 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewTooLargeError("value size in bytes", len(operation.Value), valueLimit)
 	case len(operation.ExpectedValue) > MaxValueSize:
 		return NewTooLargeError("expected value size in bytes", len(operation.ExpectedValue), MaxValueSize)
-	case operation.Type < Get || operation.Type > PutWithOnExpiry:
-		return NewInvalidError("operation type %d is not get, put, delete, increment, check, append or resolve", operation.Type)
+	case operation.Type < Get || operation.Type > Resume:
+		return NewInvalidError("operation type %d is not get, put, delete, increment, check, append, resolve, erase or resume", operation.Type)
 	case len(operation.Value) > 0 && !IsPut(operation) && operation.Type != Append:
 		return NewInvalidError("value applies only to a put or append")
 	case operation.TtlMs != 0 && !IsPut(operation) && operation.Type != Append && operation.Type != Increment:
 		return NewInvalidError("ttl_ms applies only to a put, append or increment")
 	case operation.ExpiresAtMs != 0 && !IsPut(operation):
 		return NewInvalidError("expires_at_ms applies only to a put")
+	case operation.ImportId != 0 && operation.Type != PutWithOnExpiry && operation.Type != Resume:
+		return NewInvalidError("import_id applies only to a put with on_expiry, or a resume")
 	case operation.OmitsResults && operation.Type != Resolve:
 		return NewInvalidError("omits_results applies only to a resolve")
 	case operation.Type == Append && len(operation.Key) > MaxKeySize-AppendDigitCount:

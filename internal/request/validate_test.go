@@ -34,7 +34,7 @@ func TestValidate_AcceptsRequestAtEveryLimit(t *testing.T) {
 func TestValidate_RefusesFieldsThatDoNotFit(t *testing.T) {
 	session := &onelogv1.Session{ClientId: 1, Sequence: 1, ExpiresAtMs: 1}
 	for message, modify := range map[string]func(*onelogv1.Request, *onelogv1.Operation){
-		"operation type 9": func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type = 9 },
+		"operation type 99": func(_ *onelogv1.Request, o *onelogv1.Operation) { o.Type = 99 },
 		"import_position applies only": func(r *onelogv1.Request, o *onelogv1.Operation) {
 			r.ImportPosition, o.Type = &onelogv1.ImportPosition{ImportId: 1}, request.Delete
 		},

@@ -43,6 +43,7 @@ var routes = []route{
 	{http.MethodHead, recordPath, []string{"consistency"}, 0, decodeGet, writeValue},
 	{http.MethodPut, recordPath, []string{"ttl"}, request.MaxValueSize, decodePut, writeResult},
 	{http.MethodDelete, recordPath, nil, 0, decodeDelete, writeResult},
+	{http.MethodDelete, "/v1/partition/", nil, 0, decodeErase, writeResult},
 	{http.MethodPost, "/v1/increment/", nil, 4 << 10, decodeIncrement, writeResult},
 	{http.MethodPost, "/v1/cas/", nil, jsonapi.MaxDocumentSize, decodeCompareAndSet, writeResult},
 	{http.MethodPost, "/v1/append/", []string{"ttl"}, request.MaxValueSize, decodeAppend, writeResult},

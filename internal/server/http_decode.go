@@ -126,6 +126,10 @@ func decodeResolve(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	return input.newWrite(nil, &onelogv1.Operation{Type: request.Resolve, Key: input.key})
 }
 
+func decodeErase(input httpInput) (*onelogv1.Request, *onelogv1.Error) {
+	return input.newWrite(nil, &onelogv1.Operation{Type: request.Erase, Key: input.key})
+}
+
 // decodeValueWrite decodes an operation whose value is the body.
 func decodeValueWrite(operationType onelogv1.OperationType, input httpInput) (*onelogv1.Request, *onelogv1.Error) {
 	operation := &onelogv1.Operation{Type: operationType, Key: input.key, Value: input.body}

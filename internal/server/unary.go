@@ -68,6 +68,10 @@ func (k kvService) Resolve(ctx context.Context, in *onelogv1.ResolveRequest) (*o
 	return k.executeRequest(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resolve, Key: in.Key}}, Idempotency: in.Idempotency})
 }
 
+func (k kvService) Erase(ctx context.Context, in *onelogv1.EraseRequest) (*onelogv1.Response, error) {
+	return k.executeWrite(ctx, in, &onelogv1.Operation{Type: request.Erase, Key: in.Key})
+}
+
 func (k kvService) GetRouting(ctx context.Context, in *onelogv1.GetRoutingRequest) (*onelogv1.Routing, error) {
 	topology := k.server.config.Node.LoadTopology()
 	if topology == nil {

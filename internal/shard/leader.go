@@ -29,6 +29,7 @@ type leadership struct {
 	unconfirmed    fifo.Queue[*Task]
 	confirmedRound uint64
 	sweeper        sweeper
+	erasure        erasureWaiters
 	// holdCount counts the cuts for which writes wait, and unconfirmedCuts wait for their rounds, in order.
 	holdCount       int
 	unconfirmedCuts fifo.Queue[*Cut]
@@ -65,6 +66,7 @@ func (s stateMachine) EndLeadership(successorNodeID uint32) {
 	ended := s.leader
 	s.leader = nil
 	ended.failCuts()
+	s.abandonErasures(ended, successorNodeID)
 	s.abandonProposed(ended, successorNodeID, request.ReasonLeaderChange, "the leader changed after the write was proposed")
 	for _, task := range append(ended.unconfirmed.Drain(), s.takeWaiting()...) {
 		s.redirectTask(task, successorNodeID)
@@ -104,6 +106,7 @@ func (s *Shard) finishProposal(data []byte) {
 		s.finishProposedTask(l.proposed.Pop())
 	}
 	if l.appliedCount == l.sweeper.minAppliedCount {
+		s.resumeAfterErasure()
 		s.startSweep()
 	}
 }
@@ -120,6 +123,8 @@ func (s *Shard) tickLeader() (busy bool) {
 		l.limiters[kind].UpdateLimit(s.host.GetElapsedMilli(), s.taskCounts[kind])
 		busy = busy || l.limiters[kind].HasBacklog()
 	}
+	busy = busy || l.erasure.hasTasks()
+	s.resumeAfterErasure()
 	s.startSweep()
 	return s.tickTime() || busy
 }

@@ -112,6 +112,9 @@ func (s *Shard) ExportState() *nodev1.AppliedState {
 func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	status := s.Group.GetStatus()
 	status.WriteCount, status.ReadCount, status.BlockedExpiryKey = s.writeCount, s.readCount, s.getBlockedExpiryKey()
+	if s.IsReadyLeader() {
+		status.SuspendedExpiryKey = s.leader.evaluator.GetSuspendedExpiryKey()
+	}
 	return status
 }
 

@@ -3,7 +3,7 @@ package shard
 // sweepRetryDelayMs follows a sweep that could not read the tables, or had no room among the node's scans.
 const sweepRetryDelayMs = 200
 
-// sweeper runs the on_expiry of the records that no request reads. A sweep is a task
+// sweeper runs the on_expiry of the records that no request reads, and the steps of erasures. A sweep is a task
 // without a caller. It is abandoned rather than queued, because the next one repeats its work.
 type sweeper struct {
 	// task is nil between sweeps.
@@ -21,7 +21,7 @@ func (s *Shard) canExpireRecords() bool {
 // startSweep starts a sweep if one is due. The replica leads.
 func (s *Shard) startSweep() {
 	l := s.leader
-	if !s.state.HasTimers() || l.sweeper.task != nil || l.appliedCount < l.sweeper.minAppliedCount ||
+	if !s.state.MayNeedSweep() || l.sweeper.task != nil || l.appliedCount < l.sweeper.minAppliedCount ||
 		s.host.GetElapsedMilli() < l.sweeper.retryTime || !s.IsReadyLeader() || !s.canExpireRecords() {
 		return
 	}
@@ -30,7 +30,7 @@ func (s *Shard) startSweep() {
 		return
 	}
 	l.sweeper.task = &Task{Shard: s.GetShard(), viewTime: new(s.state.GetShardTime())}
-	l.evaluator.BeginSweep(&l.sweeper.task.Task, now)
+	l.evaluator.BeginSweep(&l.sweeper.task.Task, now, min(maxEntryBytes, s.host.GetEntrySizeLimit()))
 	s.host.ScanRecords(s, l.sweeper.task)
 }
 

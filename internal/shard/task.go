@@ -103,6 +103,9 @@ func (s *Shard) StartTasks(quotaBytes int) (startedBytes int, hasBacklog bool) {
 
 // evaluateTask adds a write, or a read that must advance shard time, to the open entry.
 func (s *Shard) evaluateTask(task *Task) {
+	if s.awaitErasure(task) {
+		return
+	}
 	l, now := s.leader, s.getEntryTime()
 	l.evaluator.SetClockBounds(s.getClockBounds())
 	if task.Request.Scan != nil {
@@ -130,7 +133,11 @@ func (s *Shard) evaluateTask(task *Task) {
 }
 
 func (s *Shard) finishProposedTask(task *Task) {
-	if task.Request.Scan == nil {
+	if request.IsErase(task.Request) && s.state.IsErasing(&task.Task) {
+		s.leader.erasure.erasing = append(s.leader.erasure.erasing, task)
+		s.startSweep()
+		return
+	} else if task.Request.Scan == nil {
 		s.finishTask(task, task.response)
 		return
 	}
@@ -158,6 +165,10 @@ func (s *Shard) runLocalRead(task *Task) {
 	if now == 0 {
 		// Without a majority's clocks, expiry cannot be decided.
 		s.refuseTask(task, request.ReasonNoClusterTime, "shard %d has not reached a majority")
+		return
+	}
+	if s.state.IsErasing(&task.Task) {
+		s.continueRead(task, kv.ReadNeedsExpiry)
 		return
 	}
 	if task.Request.Scan != nil {

@@ -93,5 +93,6 @@ func selectReplicatedState(state *nodev1.AppliedState) *nodev1.AppliedState {
 		ShardTimeMs: state.ShardTimeMs, RetentionLagMs: state.RetentionLagMs, Rewinds: state.Rewinds,
 		LastVersion: state.LastVersion, Sessions: state.Sessions, ImportFence: state.ImportFence, GraceBounds: state.GraceBounds,
 		Intents: state.Intents, Decisions: state.Decisions, TimerPrefix: state.TimerPrefix,
+		Erasures: state.Erasures, ErasureEndMs: state.ErasureEndMs, Suspension: state.Suspension,
 	}
 }

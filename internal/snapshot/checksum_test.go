@@ -73,7 +73,8 @@ func TestSelectReplicatedState_KeepsEveryFieldThatIsNotListedAsLocal(t *testing.
 		state := &nodev1.AppliedState{}
 		switch message := state.ProtoReflect(); {
 		case field.IsList():
-			message.Mutable(field).List().AppendMutable()
+			list := message.Mutable(field).List()
+			list.Append(list.NewElement())
 		case field.Message() != nil:
 			message.Mutable(field)
 		default:

@@ -97,7 +97,7 @@ func getField(t *testing.T, document, name string) string {
 	return value
 }
 
-var commandsWithTimeout = []string{"get", "put", "delete", "incr", "cas", "txn", "scan", "append", "resolve", "init", "status", "export", "import"}
+var commandsWithTimeout = []string{"get", "put", "delete", "incr", "cas", "txn", "scan", "append", "resolve", "erase", "init", "status", "export", "import"}
 
 // commandLine runs the binary with additional environment variables.
 type commandLine struct {

@@ -237,6 +237,7 @@ func (c secureCluster) testStoredReplies(t *testing.T) {
 		require.Contains(t, resolve("admin", "{a}", 200), secretValue)
 		require.JSONEq(t, `{"outcome": "applied", "results": []}`, resolve("other", "{a}x", 200))
 		resolve("reader", "{a}/secret", 403)
+		s.newHTTPClient(c.loadConfig(t, "other")).RequireStatus(t, 403, "DELETE", "/v1/partition/{a}x", "")
 	}
 }
 

@@ -6,7 +6,7 @@ func init() { mutations = append(mutations, onExpiryMutations...) }
 var onExpiryMutations = []mutation{
 	{
 		name:         "on_expiry_runs_at_timer_of_replaced_record",
-		replacements: []replacement{{"internal/kv/expiry.go", "if isDue(current, now) {", "if len(current.Extension) > 0 {"}},
+		replacements: []replacement{{"internal/kv/expiry.go", "if isDue(current, now) &&", "if len(current.Extension) > 0 &&"}},
 		tests:        []testName{{"internal/kv", "TestOnExpiry_IgnoresTheTimerOfAReplacedRecord"}},
 	},
 	{
@@ -58,10 +58,5 @@ var onExpiryMutations = []mutation{
 		name:         "on_expiry_needs_no_permission",
 		replacements: []replacement{{"internal/server/security/principal.go", "len(operation.OnExpiry) > 0", "false"}},
 		tests:        []testName{{"test/api", "TestSecurity"}},
-	},
-	{
-		name:         "on_expiry_overtakes_imported_line",
-		replacements: []replacement{{"internal/backup/bulk/lane.go", "{batch, dependents}", "{append(batch, dependents...)}"}},
-		tests:        []testName{{"internal/backup/bulk", "TestLane_WritesARecordWithOnExpiryAfterTheLinesBeforeIt"}},
 	},
 }

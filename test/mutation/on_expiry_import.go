@@ -1,37 +1,22 @@
 package main
 
-func init() { mutations = append(mutations, onExpiryImportMutations...) }
+func init() { mutations = append(mutations, suspensionMutations...) }
 
-// onExpiryImportMutations each break one rule of the versions that an import gives beside records with on_expiry.
-var onExpiryImportMutations = []mutation{
+// suspensionMutations each break one rule of the on_expiry of imported, restored and recovered records.
+var suspensionMutations = []mutation{
 	{
-		name:         "on_expiry_removes_import_fence",
-		replacements: []replacement{{"internal/kv/expiry.go", "Task{isExpiry: true}", "Task{}"}},
-		tests:        []testName{{"internal/kv", "TestImportedPut_KeepsVersionsWhileItsOwnRecordsRunOnExpiry"}},
+		name:         "on_expiry_runs_during_its_import",
+		replacements: []replacement{{"internal/kv/timer.go", "e.suspendImport(extension.ImportId)", ""}},
+		tests:        []testName{{"internal/kv", "TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume"}},
 	},
 	{
-		name:         "on_expiry_put_keeps_import_fence",
-		replacements: []replacement{{"internal/kv/evaluator.go", " || len(change.record.Extension) > 0", ""}},
-		tests:        []testName{{"internal/kv", "TestImportedPut_ReusesNoVersionOfAnExpiredPutWithOnExpiry"}},
+		name:         "resume_leaves_passed_timers",
+		replacements: []replacement{{"internal/kv/suspension.go", "s.coverTimer(1)", ""}},
+		tests:        []testName{{"internal/kv", "TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume"}},
 	},
 	{
-		name:         "on_expiry_of_earlier_record_keeps_import_fence",
-		replacements: []replacement{{"internal/kv/imported.go", " && record.Version > e.importFence.Version", ""}},
-		tests:        []testName{{"internal/kv", "TestImportedPut_ReusesNoVersionThatAnEarlierRecordDeletesAtItsExpiry"}},
-	},
-	{
-		name:         "dependent_on_expiry_is_exported",
-		replacements: []replacement{{"internal/backup/bulk/expiry_dependency.go", "if len(r.onExpiry) == 0 {", "if len(r.key) > 0 {"}},
-		tests:        []testName{{"internal/backup/bulk", "TestExport_RefusesOnExpiryThatChangesAnotherRecordWithOnExpiry"}},
-	},
-	{
-		name:         "on_expiry_line_counts_as_repeated",
-		replacements: []replacement{{"internal/backup/bulk/expiring.go", "r.lineNumber >= e.exportEndLineNumber", "true"}},
-		tests:        []testName{{"internal/backup/bulk", "TestImport_KeepsTheVersionOfARecordWithOnExpiry"}},
-	},
-	{
-		name:         "on_expiry_line_never_counts_as_repeated",
-		replacements: []replacement{{"internal/backup/bulk/expiring.go", "r.lineNumber >= e.exportEndLineNumber", "false"}},
-		tests:        []testName{{"internal/backup/bulk", "TestImport_ReusesNoVersionOfAnEarlierExportInItsInput"}},
+		name:         "restored_on_expiry_runs_before_resume",
+		replacements: []replacement{{"internal/kv/suspension.go", "record.Version <= e.suspension.MaxVersion", "false"}},
+		tests:        []testName{{"internal/backup/bulk", "TestOnExpiry_WaitsForTheOperatorAfterARecovery"}},
 	},
 }

@@ -30,7 +30,8 @@ type Position struct {
 	ByteCount int64  `json:"byte_count"`
 	Checksum  uint64 `json:"checksum"`
 	// OpenExportCount is the number of exports that begin in the prefix, minus those that end in it.
-	OpenExportCount int `json:"open_export_count"`
+	OpenExportCount int  `json:"open_export_count"`
+	HasOnExpiry     bool `json:"has_on_expiry,omitempty"`
 }
 
 // LineError names the line that ended an import.
@@ -60,7 +61,7 @@ type numberedRecord struct {
 // chunk is a run of whole lines. It is the unit of decoding and of checkpoints.
 type chunk struct {
 	data []byte
-	// end precedes an invalid line. The dispatcher sets its OpenExportCount.
+	// end precedes an invalid line. The dispatcher sets its OpenExportCount and HasOnExpiry.
 	start, end Position
 	// startDigest has the checksum of start.
 	startDigest xxhash.Digest
@@ -74,12 +75,11 @@ type chunk struct {
 	// lanes holds the records before err, by lane, in line order.
 	lanes                     [laneCount][]numberedRecord
 	recordCount, expiredCount uint64
+	hasOnExpiry               bool
 	// counter is the line with the highest versionCounter, or zero.
 	counter numberedRecord
 	// exportDelta is the sum over the lines before err.
 	exportDelta int
-	// boundaryLineNumbers lists the lines that begin or end an export.
-	boundaryLineNumbers []uint64
 	// hasInvalidLastLine is set if err is about the last line of data.
 	hasInvalidLastLine bool
 }
@@ -97,7 +97,7 @@ func newChunkReader(input io.Reader) *chunkReader {
 }
 
 // skipPrefix reads the prefix instead of seeking, to prove that it is unchanged and to add its keys to expiring.
-func (r *chunkReader) skipPrefix(prefix Position, expiring *expiringKeys) error {
+func (r *chunkReader) skipPrefix(prefix Position, expiring expiringKeys) error {
 	if prefix == (Position{}) {
 		return nil
 	}
@@ -172,9 +172,6 @@ func (c *chunk) decodeLines(shardCount uint32) {
 		}
 		if decoded.versionCounter != 0 {
 			c.exportDelta += decoded.exportDelta
-			if decoded.exportDelta != 0 {
-				c.boundaryLineNumbers = append(c.boundaryLineNumbers, lineNumber)
-			}
 			if decoded.versionCounter > c.counter.versionCounter {
 				c.counter = numberedRecord{record: decoded, lineNumber: lineNumber}
 			}
@@ -182,7 +179,7 @@ func (c *chunk) decodeLines(shardCount uint32) {
 		}
 		lane := &c.lanes[(keyspace.GetShard(slot, shardCount)-1)%laneCount]
 		*lane = append(*lane, numberedRecord{record: decoded, lineNumber: lineNumber})
-		c.recordCount++
+		c.recordCount, c.hasOnExpiry = c.recordCount+1, c.hasOnExpiry || decoded.onExpiry != nil
 		if decoded.expiresAtMs != 0 && decoded.expiresAtMs <= nowMs && decoded.onExpiry == nil {
 			c.expiredCount++
 		}

@@ -117,8 +117,6 @@ func (e *Exporter) copyToScratch(ctx context.Context, admin *cluster.Client, opt
 func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords recordSource, options *ExportOptions) error {
 	var block []byte
 	var counts ExportSummary
-	var order lineOrder
-	var dependencies dependencyCheck
 	err := readRecords(ctx, shardID, func(kind keyspace.Kind, key []byte, stored keyspace.Record) error {
 		if kind.IsKnown() && !kind.IsExported() || !options.selectsRecord(kind, key) {
 			return nil
@@ -135,11 +133,8 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 			}
 			counts.IdempotencyCount++
 		}
-		if err := dependencies.checkRecord(&exported); err != nil {
-			return err
-		}
 		counts.RecordCount++
-		if block = order.appendRecord(block, &exported); len(block) < blockSize {
+		if block = appendLine(block, &exported); len(block) < blockSize {
 			return nil
 		}
 		err := e.writeBlock(block, counts)
@@ -149,7 +144,7 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 	if err != nil {
 		return err
 	}
-	return e.writeBlock(order.appendDeferred(block), counts)
+	return e.writeBlock(block, counts)
 }
 
 // writeVersionCounter writes a counter that exceeds a shard's lastVersion by at

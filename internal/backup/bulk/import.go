@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -29,11 +30,26 @@ type ImportOptions struct {
 	Timeout time.Duration
 	// IsCSV selects CSV with a header instead of JSON Lines.
 	IsCSV bool
+	// IsIfAbsent keeps the records that exist.
+	IsIfAbsent bool
+	// Rate, unless 0, limits the records per second.
+	Rate float64
 	// OnProgress, if set, is called whenever a longer prefix is durable.
 	OnProgress func(Position)
 
 	// id is random, and equal in all calls that resume one import.
-	id uint64
+	id      uint64
+	limiter *rate.Limiter
+}
+
+// partsPerSecond divides ImportOptions.Rate, so that a limited import sends no long bursts.
+const partsPerSecond = 20
+
+func newLimiter(recordRate float64) *rate.Limiter {
+	if recordRate == 0 {
+		return rate.NewLimiter(rate.Inf, request.MaxImportBatchSize)
+	}
+	return rate.NewLimiter(rate.Limit(recordRate), int(min(1+recordRate/partsPerSecond, request.MaxImportBatchSize)))
 }
 
 func newImportID() uint64 { return rand.Uint64() | 1 }
@@ -45,32 +61,33 @@ type ImportSummary struct {
 	ExpiredCount uint64 `json:"expired_count"`
 	// NewVersionCount counts the records whose version the cluster could not keep.
 	NewVersionCount uint64 `json:"new_version_count"`
+	// ExistingCount counts the records that IsIfAbsent has left out.
+	ExistingCount uint64 `json:"existing_count"`
 	// SkippedLineCount is the length of the prefix that earlier calls had confirmed.
 	SkippedLineCount uint64 `json:"skipped_line_count"`
 }
 
-// laneJob is one lane's part of a chunk. Once it is durable, done receives the
-// number of its records that got a new version.
+// laneJob is one lane's part of a chunk. Once it is durable, done receives its counts.
 type laneJob struct {
 	records []numberedRecord
-	done    chan<- uint64
+	done    chan<- writeCounts
 }
 
 // pendingChunk is a chunk whose jobs have been queued.
 type pendingChunk struct {
 	*chunk
-	done <-chan uint64
+	done <-chan writeCounts
 }
 
 // Import writes the records of input, which may be compressed with gzip. At an invalid line it returns a *LineError
 // after it has written all earlier lines, and no later one. After an error, a
-// read of input may still be in progress.
+// read of input may still be in progress. No on_expiry of the input runs before all of it is written.
 func Import(ctx context.Context, input io.Reader, options ImportOptions) (ImportSummary, error) {
 	resumed := checkpointContent{ImportID: newImportID()}
 	if options.Checkpoint != nil {
 		resumed = options.Checkpoint.content
 	}
-	options.id, options.ShardCount = resumed.ImportID, max(options.ShardCount, 1)
+	options.id, options.ShardCount, options.limiter = resumed.ImportID, max(options.ShardCount, 1), newLimiter(options.Rate)
 	input = newTextReader(newGzipReader(input))
 	if options.IsCSV {
 		input = &csvConverter{input: input}
@@ -78,12 +95,12 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	group, groupCtx := errgroup.WithContext(ctx)
 	chunks, pending := make(chan *chunk, pipelineDepth), make(chan pendingChunk, pipelineDepth)
 	// The group does not wait for this goroutine: a read of a pipe cannot be canceled.
-	expiring := newExpiringKeys()
+	expiring := expiringKeys{}
 	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, expiring, chunks)
 
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
-	d := dispatcher{counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
+	d := dispatcher{hasOnExpiry: resumed.Position.HasOnExpiry, counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
 	for index := range d.lanes {
 		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
 		writer := newLane(options, &progressTime)
@@ -95,7 +112,11 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	group.Go(func() error { return d.dispatchChunks(groupCtx, chunks, pending) })
 	summary := ImportSummary{SkippedLineCount: resumed.Position.LineCount}
 	group.Go(func() error { return confirmChunks(groupCtx, pending, options, &summary) })
-	if err := group.Wait(); err != nil || options.Checkpoint == nil {
+	err := group.Wait()
+	if err == nil && d.hasOnExpiry && options.Store != nil {
+		err = newLane(options, &progressTime).resumeShards(ctx)
+	}
+	if err != nil || options.Checkpoint == nil {
 		return summary, err
 	}
 	// The shards may forget the import only once no run can repeat a chunk. That
@@ -110,7 +131,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 
 // readChunks starts the decoding of each chunk, and closes chunks after the last.
 // The first chunks end at repeatedEnds, as in the run that sent them before. It uses expiring only before the first.
-func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, expiring *expiringKeys, chunks chan<- *chunk) {
+func readChunks(ctx context.Context, input io.Reader, start Position, repeatedEnds []Position, shardCount uint32, expiring expiringKeys, chunks chan<- *chunk) {
 	reader := newChunkReader(input)
 	if err := reader.skipPrefix(start, expiring); err != nil {
 		failed := &chunk{err: err, decoded: make(chan struct{})}
@@ -142,7 +163,8 @@ type dispatcher struct {
 	// versionCounter is the highest one that this run has written.
 	versionCounter  uint64
 	openExportCount int
-	expiring        *expiringKeys
+	hasOnExpiry     bool
+	expiring        expiringKeys
 }
 
 // dispatchChunks ends after the first chunk with an error.
@@ -162,7 +184,7 @@ func (d *dispatcher) dispatchChunks(ctx context.Context, chunks <-chan *chunk, p
 		if err := d.prepareChunk(ctx, next); err != nil {
 			return err
 		}
-		done := make(chan uint64, laneCount)
+		done := make(chan writeCounts, laneCount)
 		for index, jobs := range d.lanes {
 			if err := sendValue(ctx, jobs, laneJob{next.lanes[index], done}); err != nil {
 				return err
@@ -177,7 +199,8 @@ func (d *dispatcher) dispatchChunks(ctx context.Context, chunks <-chan *chunk, p
 // prepareChunk does what must precede the writes of a chunk's records.
 func (d *dispatcher) prepareChunk(ctx context.Context, next *chunk) error {
 	next.countOpenExports(d.openExportCount)
-	d.openExportCount = next.end.OpenExportCount
+	d.hasOnExpiry = d.hasOnExpiry || next.hasOnExpiry
+	d.openExportCount, next.end.HasOnExpiry = next.end.OpenExportCount, d.hasOnExpiry
 	d.expiring.markRepeats(next)
 	// Some of the records may get new versions.
 	counter := next.counter
@@ -198,13 +221,13 @@ func (d *dispatcher) prepareChunk(ctx context.Context, next *chunk) error {
 
 func runLane(ctx context.Context, writer *lane, jobs <-chan laneJob) error {
 	for job := range jobs {
-		writer.newVersionCount = 0
+		writer.counts = writeCounts{}
 		if writer.store != nil {
 			if err := writer.writeRecords(ctx, job.records); err != nil {
 				return err
 			}
 		}
-		job.done <- writer.newVersionCount
+		job.done <- writer.counts
 	}
 	return nil
 }
@@ -213,11 +236,12 @@ func runLane(ctx context.Context, writer *lane, jobs <-chan laneJob) error {
 func confirmChunks(ctx context.Context, pending <-chan pendingChunk, options ImportOptions, summary *ImportSummary) error {
 	for next := range pending {
 		for range laneCount {
-			newVersionCount, err := receiveValue(ctx, next.done)
+			counts, err := receiveValue(ctx, next.done)
 			if err != nil {
 				return err
 			}
-			summary.NewVersionCount += newVersionCount
+			summary.NewVersionCount += counts.newVersionCount
+			summary.ExistingCount += counts.existingCount
 		}
 		summary.RecordCount += next.recordCount
 		summary.ExpiredCount += next.expiredCount

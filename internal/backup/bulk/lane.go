@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -33,7 +35,7 @@ type Store interface {
 }
 
 // lane writes the records of its shards, one batch at a time. Retries reorder
-// concurrent requests, so a key is never in flight twice: its last line wins.
+// concurrent requests, so a key is never in flight twice: its last line wins, or with IsIfAbsent its first.
 type lane struct {
 	store      Store
 	shardCount uint32
@@ -46,11 +48,15 @@ type lane struct {
 	// progressTime is when a write was last accepted. All lanes share it, because
 	// they compete for the same capacity.
 	progressTime *atomic.Pointer[time.Time]
-	// lastLines is scratch space: the last line of each key of a batch.
-	lastLines map[recordID]uint64
-	// newVersionCount counts the written records that did not keep their version.
-	newVersionCount uint64
+	// limiter is shared too.
+	limiter *rate.Limiter
+	// winningLines is scratch space: the line of each key of a batch that takes effect.
+	winningLines map[recordID]uint64
+	counts       writeCounts
 }
+
+// writeCounts counts the records that did not keep their version, and those that found their key present.
+type writeCounts struct{ newVersionCount, existingCount uint64 }
 
 type recordID struct{ key, idempotencyKey string }
 
@@ -58,8 +64,8 @@ func (r *record) getID() recordID { return recordID{string(r.key), string(r.idem
 
 func newLane(options ImportOptions, progressTime *atomic.Pointer[time.Time]) *lane {
 	return &lane{
-		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.id), timeout: cmp.Or(options.Timeout, DefaultTimeout),
-		progressTime: progressTime, lastLines: map[recordID]uint64{}, nextIndexes: map[uint32]uint32{},
+		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.id, options.IsIfAbsent), timeout: cmp.Or(options.Timeout, DefaultTimeout),
+		progressTime: progressTime, limiter: options.limiter, winningLines: map[recordID]uint64{}, nextIndexes: map[uint32]uint32{},
 	}
 }
 
@@ -109,16 +115,12 @@ func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error
 			l.position.Batch = firstLineNumber
 			l.assignIndexes(batch)
 		}
-		// An on_expiry can run at once, and a later write of an earlier line would undo its effects.
-		var dependents []numberedRecord
-		batch = slices.DeleteFunc(batch, func(r numberedRecord) bool {
-			if r.onExpiry != nil {
-				dependents = append(dependents, r)
+		for part := range slices.Chunk(batch, l.limiter.Burst()) {
+			err := l.limiter.WaitN(ctx, len(part))
+			if err == nil {
+				err = l.writeBatch(ctx, part)
 			}
-			return r.onExpiry != nil
-		})
-		for _, part := range [...][]numberedRecord{batch, dependents} {
-			if err := l.writeBatch(ctx, part); err != nil {
+			if err != nil {
 				return err
 			}
 		}
@@ -136,14 +138,19 @@ func (l *lane) assignIndexes(batch []numberedRecord) {
 }
 
 func (l *lane) removeSuperseded(batch []numberedRecord) []numberedRecord {
-	clear(l.lastLines)
+	clear(l.winningLines)
+	isIfAbsent := l.request.condition == onelogv1.Condition_CONDITION_ABSENT
 	for index := range batch {
-		l.lastLines[batch[index].getID()] = batch[index].lineNumber
+		if id := batch[index].getID(); isIfAbsent && l.winningLines[id] != 0 {
+			l.counts.existingCount++
+		} else {
+			l.winningLines[id] = batch[index].lineNumber
+		}
 	}
-	if len(l.lastLines) == len(batch) {
+	if len(l.winningLines) == len(batch) {
 		return batch
 	}
-	return slices.DeleteFunc(batch, func(r numberedRecord) bool { return l.lastLines[r.getID()] != r.lineNumber })
+	return slices.DeleteFunc(batch, func(r numberedRecord) bool { return l.winningLines[r.getID()] != r.lineNumber })
 }
 
 // writeBatch repeats refused writes, so that an import slows to the cluster's pace.
@@ -151,7 +158,7 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 	delay, startTime := minRetryDelay, time.Now()
 	for {
 		refused, responses := batch[:0], l.submitBatch(ctx, batch)
-		if slices.ContainsFunc(responses, func(response *onelogv1.Response) bool { return response.Outcome == request.Applied }) {
+		if slices.ContainsFunc(responses, func(response *onelogv1.Response) bool { return response.Error == nil }) {
 			delay = minRetryDelay
 			l.progressTime.Store(new(time.Now()))
 		}
@@ -160,8 +167,10 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 			switch {
 			case response.Outcome == request.Applied:
 				if version := batch[index].version; version != 0 && batch[index].idempotencyKey == nil && response.Results[0].Version != version {
-					l.newVersionCount++
+					l.counts.newVersionCount++
 				}
+			case response.Outcome == request.ConditionFailed:
+				l.counts.existingCount++
 			case response.Outcome == request.NotApplied && request.IsTransient(response) && mayRetry:
 				refused = append(refused, batch[index])
 			default:

@@ -2,6 +2,7 @@ package bulk_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,13 +38,13 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 	require.NoError(t, err)
 	exported, backupDirectory := source.RequireSuccess("export", "-"), filepath.Join(t.TempDir(), "backup")
 	source.RequireSuccess("backup", backupDirectory)
-	require.Less(t, strings.Index(exported, `{"key":"{a}/refunded"`), strings.Index(exported, `{"key":"{a}/hold/long"`))
 	waitForRefund(t, store, "{a}/refunded")
 
 	imported, restored := startSingleNode(t, 3), source.StartEmptyNodes(1)
 	importText(t, imported, exported)
 	restored.RequireSuccess("restore", backupDirectory, "--replicas", "1")
 	restored.WaitHealthy()
+	restored.RequireSuccess("resume")
 	_, longLine, _ := strings.Cut(exported, `{"key":"{a}/hold/long"`)
 	longLine, _, _ = strings.Cut(longLine, "\n")
 	_, longLine, _ = strings.Cut(longLine, `"expires_at"`)
@@ -56,26 +57,46 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 	}
 }
 
-func TestExport_RefusesOnExpiryThatChangesAnotherRecordWithOnExpiry(t *testing.T) {
-	source, ctx := startSingleNode(t, 2), devtest.NewContext(t)
-	store := source.NewClient()
-	for owner, changedKey := range map[string]string{"{a}/1": "{a}/2", "{a}/2": "{a}/1"} {
-		_, err := store.Transact(ctx, []client.Operation{
-			client.Put(owner, nil, client.WithTTL(time.Hour), client.OnExpiry(client.Delete(changedKey))),
-			client.Put(changedKey, nil, client.WithTTL(time.Hour), client.OnExpiry(client.Put(changedKey, []byte("expired")))),
-		})
-		require.NoError(t, err)
-		path := filepath.Join(t.TempDir(), "export.jsonl")
-		source.RequireFailure(fmt.Sprintf("the on_expiry of key %q changes key %q", owner, changedKey), "export", path)
-		require.NoFileExists(t, path)
-
-		_, err = store.Put(ctx, owner, nil)
-		require.NoError(t, err)
-		require.Contains(t, source.RequireSuccess("export", "-"), "on_expiry")
+// Each overdue hold cancels the other, and its refund precedes the line of the balance.
+func TestImport_RunsOnExpiryOnlyAfterItsLastLine(t *testing.T) {
+	formatHold := func(key, otherKey string) string {
+		return fmt.Sprintf(`{"key": %q, "value": "", "expires_at": "2020-01-01T00:00:00Z", `+
+			`"on_expiry": [{"delete": {"key": %q}}, {"increment": {"key": "{a}/balance", "delta": 25}}]}`+"\n", key, otherKey)
 	}
+	target, path := startSingleNode(t, 2), filepath.Join(t.TempDir(), "holds.jsonl")
+	filler := strings.Repeat(`{"key": "{a}/filler", "value": ""}`+"\n", 5000)
+	require.NoError(t, os.WriteFile(path, []byte(formatHold("{a}/1", "{a}/2")+filler+"invalid\n"), 0o600))
+	target.RequireFailure("line 5002", "import", path, "--checkpoint", path+".checkpoint")
+	target.RequireSuccess("get", "{a}/1")
+	require.Contains(t, target.RequireSuccess("status"), "onelog resume")
+
+	require.NoError(t, os.WriteFile(path, []byte(formatHold("{a}/1", "{a}/2")+filler+`{"key": "{a}/balance", "value": "100"}`+"\n"), 0o600))
+	target.RequireSuccess("import", path, "--checkpoint", path+".checkpoint")
+	waitForRefund(t, target.NewClient(), "{a}/balance")
+
+	importText(t, target, formatHold("{a}/1", "{a}/2")+filler+formatHold("{a}/2", "{a}/1")+`{"key": "{a}/balance", "value": "100"}`)
+	target.RequireFailure("not found", "get", "{a}/1")
+	target.RequireFailure("not found", "get", "{a}/2")
+	waitForRefund(t, target.NewClient(), "{a}/balance")
 }
 
-func TestOnExpiry_RunsAfterARecovery(t *testing.T) {
+func TestImport_KeepsExistingRecordsAndLimitsItsRate(t *testing.T) {
+	target, path := startSingleNode(t, 2), filepath.Join(t.TempDir(), "records.jsonl")
+	lines := `{"key": "plain", "value": "new"}` + "\n" + `{"key": "exported", "value": "new", "version": "9"}` + "\n" +
+		`{"key": "twice", "value": "first"}` + "\n" + `{"key": "twice", "value": "second"}` + "\n"
+	require.NoError(t, os.WriteFile(path, []byte(lines), 0o600))
+	target.RequireSuccess("put", "plain", "old")
+	target.RequireSuccess("put", "exported", "old")
+	startTime := time.Now()
+	require.Contains(t, target.RequireSuccess("import", path, "--if-absent", "--rate", "4", "--checkpoint", path+".checkpoint"), "3 of them were left out")
+	require.GreaterOrEqual(t, time.Since(startTime), 500*time.Millisecond)
+	for key, expected := range map[string]string{"plain": "old", "exported": "old", "twice": "first"} {
+		require.Equal(t, expected, strings.TrimSpace(target.RequireSuccess("get", key)))
+	}
+	target.RequireFailure("--rate is -1", "import", path, "--rate", "-1")
+}
+
+func TestOnExpiry_WaitsForTheOperatorAfterARecovery(t *testing.T) {
 	c := startCluster(t, devcluster.Options{ShardCount: 1})
 	// The hold is blocked, so that it is still there at the recovery.
 	_, err := c.NewClient().Transact(devtest.NewContext(t), []client.Operation{
@@ -92,6 +113,11 @@ func TestOnExpiry_RunsAfterARecovery(t *testing.T) {
 	c.RequireSuccess("recover", "--accept-data-loss")
 	c.WaitHealthy()
 	c.RequireSuccess("put", "{a}/balance", "100")
+	c.RequireSuccess("put", "{b}/hold", "", "--ttl", "1ms", "--on-expiry", `[{"increment": {"key": "{b}/balance", "delta": 125}}]`)
+	waitForRefund(t, c.NewClient(), "{b}/balance")
+	c.RequireSuccess("get", "{a}/hold")
+	require.Contains(t, c.RequireSuccess("status"), "onelog resume")
+	c.RequireSuccess("resume")
 	waitForRefund(t, c.NewClient(), "{a}/balance")
 }
 

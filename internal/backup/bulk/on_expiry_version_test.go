@@ -12,7 +12,6 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-// The export puts the hold after a token whose key sorts later, and whose version is higher.
 func TestImport_KeepsTheVersionOfARecordWithOnExpiry(t *testing.T) {
 	source, target, ctx := startSingleNode(t, 1), startSingleNode(t, 2), devtest.NewContext(t)
 	written, err := source.NewClient().Transact(ctx, []client.Operation{

@@ -39,6 +39,8 @@ type record struct {
 	onExpiry []byte
 	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
 	exportDelta int
+	// isResume is set if the record is no line, and lets the import's on_expiry run in the shard of key.
+	isResume bool
 	// mayRepeatKey is set if an earlier line may have given key an expiring record with this version or a higher one.
 	mayRepeatKey bool
 }
@@ -48,10 +50,16 @@ type putRequest struct {
 	message  *onelogv1.Request
 	imported *onelogv1.Imported
 	importID uint64
+	// condition applies to the lines with a value.
+	condition onelogv1.Condition
 }
 
-func newPutRequest(importID uint64) putRequest {
-	return putRequest{&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, &onelogv1.Imported{}, importID}
+func newPutRequest(importID uint64, isIfAbsent bool) putRequest {
+	put := putRequest{message: &onelogv1.Request{Operations: []*onelogv1.Operation{{}}}, imported: &onelogv1.Imported{}, importID: importID}
+	if isIfAbsent {
+		put.condition = onelogv1.Condition_CONDITION_ABSENT
+	}
+	return put
 }
 
 // setRecord returns the request that writes r. It is valid until the next call.
@@ -59,8 +67,14 @@ func (p putRequest) setRecord(r *record) *onelogv1.Request {
 	operation := p.message.Operations[0]
 	operation.Key, operation.Value, operation.TtlMs, operation.ExpiresAtMs = r.key, r.value, r.ttlMs, r.expiresAtMs
 	operation.Type, operation.OnExpiry, operation.Imported = request.Put, r.onExpiry, nil
+	operation.ImportId, operation.Condition = 0, onelogv1.Condition_CONDITION_NONE
+	if r.value != nil {
+		operation.Condition = p.condition
+	}
 	if r.onExpiry != nil {
-		operation.Type = request.PutWithOnExpiry
+		operation.Type, operation.ImportId = request.PutWithOnExpiry, p.importID
+	} else if r.isResume {
+		operation.Type, operation.ImportId = request.Resume, p.importID
 	}
 	if r.version != 0 || r.versionCounter != 0 {
 		operation.Imported = p.imported
@@ -114,7 +128,7 @@ type lineDecoder struct {
 
 // newLineDecoder returns a decoder for about inputSize bytes of lines.
 func newLineDecoder(inputSize int) *lineDecoder {
-	return &lineDecoder{request: newPutRequest(0), arena: make([]byte, 0, inputSize)}
+	return &lineDecoder{request: newPutRequest(0, false), arena: make([]byte, 0, inputSize)}
 }
 
 // decodeLine returns a record that the API accepts, and its slot.

@@ -119,7 +119,7 @@ func FuzzAppendLine(f *testing.F) {
 	f.Add([]byte("\xff{a}"), []byte("\"\\\n\u2028\ufffd"), uint64(1), uint64(253402300799999))
 	f.Fuzz(func(t *testing.T, key, value []byte, version, expiresAtMs uint64) {
 		expected := record{key: key, value: append([]byte{}, value...), version: version, expiresAtMs: expiresAtMs}
-		if _, failure := request.ValidateContent(newPutRequest(0).setRecord(&expected)); failure == nil {
+		if _, failure := request.ValidateContent(newPutRequest(0, false).setRecord(&expected)); failure == nil {
 			requireRoundTrip(t, expected)
 		}
 	})

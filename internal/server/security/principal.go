@@ -128,7 +128,8 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		return p.checkPrefix(roleRead, p.ReadPrefixes, message.Scan.Prefix)
 	}
 	beginsImport := message.Operations[0].Imported.GetVersionCounter() == request.MinVersionCounter
-	if (beginsImport || message.ImportPosition.GetEndsImport()) && len(p.WritePrefixes) > 0 {
+	resumesImport := message.Operations[0].Type == request.Resume && message.Operations[0].ImportId != 0
+	if (beginsImport || resumesImport || message.ImportPosition.GetEndsImport()) && len(p.WritePrefixes) > 0 {
 		return nil // The key only selects a shard.
 	}
 	return p.authorizeOperations(message.Operations)
@@ -136,9 +137,17 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 
 func (p *Principal) authorizeOperations(operations []*onelogv1.Operation) *onelogv1.Error {
 	for _, operation := range operations {
+		if operation.Type == request.Resume {
+			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "a resume requires an administrator certificate, and %q is not one", p.Name)
+		}
 		if operation.Imported != nil {
 			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 				"importing a version or an idempotency record requires an administrator certificate, and %q is not one", p.Name)
+		}
+		if operation.Type == request.Erase && !slices.Contains(p.WritePrefixes, "") {
+			// Any text can precede a partition key, so no other prefix covers its keys.
+			return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+				"erasing a partition requires the write permission for all keys, which certificate %q lacks", p.Name)
 		}
 		var failure *onelogv1.Error
 		if !request.IsReadOperation(operation) {

@@ -33,6 +33,7 @@ func TestOnExpiry_DoesNotRunEarlyAfterARecoveryAmongLaterClocks(t *testing.T) {
 		s.loseMajorityWithClocks(lost...)
 		time.Sleep(5 * time.Second)
 		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), lost...))
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Resume, Key: key}))
 		for s.readValue(key) != "expired" {
 			require.Less(s.t, time.Since(startTime), ttl+20*time.Second)
 			time.Sleep(100 * time.Millisecond)

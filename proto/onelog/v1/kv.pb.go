@@ -156,20 +156,28 @@ const (
 	OperationType_OPERATION_TYPE_RESOLVE OperationType = 7
 	// A put with a TTL or an expiry time, and Operation.on_expiry. Earlier releases would ignore that field in a plain put.
 	OperationType_OPERATION_TYPE_PUT_WITH_ON_EXPIRY OperationType = 8
+	// A request's only operation, on any key of the partition. Removes every record of the partition atomically,
+	// without running on_expiry, and the values in its stored results. Its one result is empty.
+	OperationType_OPERATION_TYPE_ERASE OperationType = 9
+	// A request's only operation, whose key only selects a shard. Lets the on_expiry of Operation.import_id run there.
+	// With import_id 0 it is for administrators, and resumes all that an import, a restore or a recovery has suspended.
+	OperationType_OPERATION_TYPE_RESUME OperationType = 10
 )
 
 // Enum value maps for OperationType.
 var (
 	OperationType_name = map[int32]string{
-		0: "OPERATION_TYPE_UNSPECIFIED",
-		1: "OPERATION_TYPE_GET",
-		2: "OPERATION_TYPE_PUT",
-		3: "OPERATION_TYPE_DELETE",
-		4: "OPERATION_TYPE_INCREMENT",
-		5: "OPERATION_TYPE_CHECK",
-		6: "OPERATION_TYPE_APPEND",
-		7: "OPERATION_TYPE_RESOLVE",
-		8: "OPERATION_TYPE_PUT_WITH_ON_EXPIRY",
+		0:  "OPERATION_TYPE_UNSPECIFIED",
+		1:  "OPERATION_TYPE_GET",
+		2:  "OPERATION_TYPE_PUT",
+		3:  "OPERATION_TYPE_DELETE",
+		4:  "OPERATION_TYPE_INCREMENT",
+		5:  "OPERATION_TYPE_CHECK",
+		6:  "OPERATION_TYPE_APPEND",
+		7:  "OPERATION_TYPE_RESOLVE",
+		8:  "OPERATION_TYPE_PUT_WITH_ON_EXPIRY",
+		9:  "OPERATION_TYPE_ERASE",
+		10: "OPERATION_TYPE_RESUME",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":        0,
@@ -181,6 +189,8 @@ var (
 		"OPERATION_TYPE_APPEND":             6,
 		"OPERATION_TYPE_RESOLVE":            7,
 		"OPERATION_TYPE_PUT_WITH_ON_EXPIRY": 8,
+		"OPERATION_TYPE_ERASE":              9,
+		"OPERATION_TYPE_RESUME":             10,
 	}
 )
 
@@ -562,7 +572,7 @@ type Operation struct {
 	Delta int64  `protobuf:"zigzag64,9,opt,name=delta,proto3" json:"delta,omitempty"`
 	Min   *int64 `protobuf:"zigzag64,10,opt,name=min,proto3,oneof" json:"min,omitempty"`
 	Max   *int64 `protobuf:"zigzag64,11,opt,name=max,proto3,oneof" json:"max,omitempty"`
-	// For administrators, on a request's only operation: an unconditional put.
+	// For administrators, on a request's only operation: a put without a condition, or with CONDITION_ABSENT.
 	Imported *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
 	// 1 to 64 versions. Version 0 means absent.
 	ExpectedVersions []uint64 `protobuf:"fixed64,13,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
@@ -572,7 +582,9 @@ type Operation struct {
 	OmitsResults bool `protobuf:"varint,14,opt,name=omits_results,json=omitsResults,proto3" json:"omits_results,omitempty"`
 	// An encoded OperationList of at most 8 KiB, with 1 to 16 unconditional increments, appends, puts and deletes on
 	// the key's partition key. They run once, together with the record's removal at its expiry.
-	OnExpiry      []byte `protobuf:"bytes,15,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
+	OnExpiry []byte `protobuf:"bytes,15,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
+	// With on_expiry, on a request's only operation: unless 0, those operations wait for a resume with this ID.
+	ImportId      uint64 `protobuf:"fixed64,20,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +722,13 @@ func (x *Operation) GetOnExpiry() []byte {
 		return x.OnExpiry
 	}
 	return nil
+}
+
+func (x *Operation) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
 }
 
 type OperationList struct {
@@ -1182,7 +1201,7 @@ type Request struct {
 	RetryDeadlineMs uint64 `protobuf:"varint,10,opt,name=retry_deadline_ms,json=retryDeadlineMs,proto3" json:"retry_deadline_ms,omitempty"`
 	// With retry_deadline_ms: as Session.time_epoch.
 	RetryTimeEpoch uint64 `protobuf:"varint,11,opt,name=retry_time_epoch,json=retryTimeEpoch,proto3" json:"retry_time_epoch,omitempty"`
-	// Stream only, with one unconditional put and a session, and only if Routing.tracks_imports is set.
+	// Stream only, with such a put as Operation.imported takes and a session, and only if Routing.tracks_imports is set.
 	ImportPosition *ImportPosition `protobuf:"bytes,12,opt,name=import_position,json=importPosition,proto3" json:"import_position,omitempty"`
 	// With retry_deadline_ms: the time since the call's start, to which nodes add their delays. It shows that the
 	// deadline has passed even if cluster time was set back. An age below 1 second may be omitted.
@@ -1651,7 +1670,9 @@ type Result struct {
 	// Get and scan: expiry in Unix milliseconds, or 0.
 	ExpiresAtMs uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Scan and append.
-	Key           []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// In a stored result, instead of the other fields: the partition of its idempotency key was erased since.
+	IsErased      bool `protobuf:"varint,15,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1740,13 @@ func (x *Result) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *Result) GetIsErased() bool {
+	if x != nil {
+		return x.IsErased
+	}
+	return false
 }
 
 type Response struct {
@@ -2747,6 +2775,67 @@ func (x *ResolveRequest) GetIdempotency() *Idempotency {
 	return nil
 }
 
+type EraseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any key of the partition.
+	Key           []byte       `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Idempotency   *Idempotency `protobuf:"bytes,2,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
+	Session       *Session     `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EraseRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *EraseRequest) GetIdempotency() *Idempotency {
+	if x != nil {
+		return x.Idempotency
+	}
+	return nil
+}
+
+func (x *EraseRequest) GetSession() *Session {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
 type TransactRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
@@ -2758,7 +2847,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2859,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[25]
+	mi := &file_onelog_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2872,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransactRequest) GetOperations() []*Operation {
@@ -2817,7 +2906,7 @@ type GetRoutingRequest struct {
 
 func (x *GetRoutingRequest) Reset() {
 	*x = GetRoutingRequest{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2918,7 @@ func (x *GetRoutingRequest) String() string {
 func (*GetRoutingRequest) ProtoMessage() {}
 
 func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[26]
+	mi := &file_onelog_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2931,7 @@ func (x *GetRoutingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutingRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutingRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRoutingRequest) GetKnownVersion() uint64 {
@@ -2884,7 +2973,7 @@ type Routing struct {
 
 func (x *Routing) Reset() {
 	*x = Routing{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[27]
+	mi := &file_onelog_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2985,7 @@ func (x *Routing) String() string {
 func (*Routing) ProtoMessage() {}
 
 func (x *Routing) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[27]
+	mi := &file_onelog_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +2998,7 @@ func (x *Routing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing.ProtoReflect.Descriptor instead.
 func (*Routing) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Routing) GetClusterId() uint64 {
@@ -3013,7 +3102,7 @@ type Routing_Node struct {
 
 func (x *Routing_Node) Reset() {
 	*x = Routing_Node{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[28]
+	mi := &file_onelog_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3114,7 @@ func (x *Routing_Node) String() string {
 func (*Routing_Node) ProtoMessage() {}
 
 func (x *Routing_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[28]
+	mi := &file_onelog_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3127,7 @@ func (x *Routing_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Node.ProtoReflect.Descriptor instead.
 func (*Routing_Node) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27, 0}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{28, 0}
 }
 
 func (x *Routing_Node) GetId() uint32 {
@@ -3065,7 +3154,7 @@ type Routing_Shard struct {
 
 func (x *Routing_Shard) Reset() {
 	*x = Routing_Shard{}
-	mi := &file_onelog_v1_kv_proto_msgTypes[29]
+	mi := &file_onelog_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3166,7 @@ func (x *Routing_Shard) String() string {
 func (*Routing_Shard) ProtoMessage() {}
 
 func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_v1_kv_proto_msgTypes[29]
+	mi := &file_onelog_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3179,7 @@ func (x *Routing_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routing_Shard.ProtoReflect.Descriptor instead.
 func (*Routing_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{27, 1}
+	return file_onelog_v1_kv_proto_rawDescGZIP(), []int{28, 1}
 }
 
 func (x *Routing_Shard) GetNodeIds() []uint32 {
@@ -3104,7 +3193,7 @@ var File_onelog_v1_kv_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\x96\x04\n" +
+	"\x12onelog/v1/kv.proto\x12\tonelog.v1\"\xb3\x04\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.onelog.v1.OperationTypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -3121,7 +3210,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\bimported\x18\f \x01(\v2\x13.onelog.v1.ImportedR\bimported\x12+\n" +
 	"\x11expected_versions\x18\r \x03(\x06R\x10expectedVersions\x12#\n" +
 	"\romits_results\x18\x0e \x01(\bR\fomitsResults\x12\x1b\n" +
-	"\ton_expiry\x18\x0f \x01(\fR\bonExpiryB\x06\n" +
+	"\ton_expiry\x18\x0f \x01(\fR\bonExpiry\x12\x1b\n" +
+	"\timport_id\x18\x14 \x01(\x06R\bimportIdB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"E\n" +
 	"\rOperationList\x124\n" +
@@ -3216,13 +3306,14 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"time_epoch\x18\a \x01(\v2\x14.onelog.v1.TimeEpochR\ttimeEpoch\"8\n" +
 	"\tTimeEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\x88\x01\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xa5\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\"\xe4\x03\n" +
+	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1b\n" +
+	"\tis_erased\x18\x0f \x01(\bR\bisErased\"\xe4\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -3314,7 +3405,11 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\asession\x18\x05 \x01(\v2\x12.onelog.v1.SessionR\asession\"\\\n" +
 	"\x0eResolveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +
-	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\"\xaf\x01\n" +
+	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\"\x88\x01\n" +
+	"\fEraseRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x128\n" +
+	"\vidempotency\x18\x02 \x01(\v2\x16.onelog.v1.IdempotencyR\vidempotency\x12,\n" +
+	"\asession\x18\x03 \x01(\v2\x12.onelog.v1.SessionR\asession\"\xaf\x01\n" +
 	"\x0fTransactRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.onelog.v1.OperationR\n" +
@@ -3356,7 +3451,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x11CONDITION_VERSION\x10\x03\x12\x13\n" +
 	"\x0fCONDITION_VALUE\x10\x04\x12\x18\n" +
 	"\x14CONDITION_VERSION_IN\x10\x05\x12\x1c\n" +
-	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\x90\x02\n" +
+	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\xc5\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -3366,7 +3461,10 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x14OPERATION_TYPE_CHECK\x10\x05\x12\x19\n" +
 	"\x15OPERATION_TYPE_APPEND\x10\x06\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESOLVE\x10\a\x12%\n" +
-	"!OPERATION_TYPE_PUT_WITH_ON_EXPIRY\x10\b*\x83\x01\n" +
+	"!OPERATION_TYPE_PUT_WITH_ON_EXPIRY\x10\b\x12\x18\n" +
+	"\x14OPERATION_TYPE_ERASE\x10\t\x12\x19\n" +
+	"\x15OPERATION_TYPE_RESUME\x10\n" +
+	"*\x83\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1c\n" +
@@ -3415,7 +3513,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	" REFUSAL_REASON_CONNECTION_FAILED\x10\x12\x12 \n" +
 	"\x1cREFUSAL_REASON_CLIENT_CLOSED\x10\x13\x12\x1d\n" +
 	"\x19REFUSAL_REASON_KEY_LOCKED\x10\x17\x12%\n" +
-	"!REFUSAL_REASON_PARTICIPANT_FAILED\x10\x182\x90\x05\n" +
+	"!REFUSAL_REASON_PARTICIPANT_FAILED\x10\x182\xc7\x05\n" +
 	"\x02KV\x121\n" +
 	"\x03Get\x12\x15.onelog.v1.GetRequest\x1a\x13.onelog.v1.Response\x121\n" +
 	"\x03Put\x12\x15.onelog.v1.PutRequest\x1a\x13.onelog.v1.Response\x127\n" +
@@ -3425,7 +3523,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\bTransact\x12\x1a.onelog.v1.TransactRequest\x1a\x13.onelog.v1.Response\x123\n" +
 	"\x04Scan\x12\x16.onelog.v1.ScanRequest\x1a\x13.onelog.v1.Response\x127\n" +
 	"\x06Append\x12\x18.onelog.v1.AppendRequest\x1a\x13.onelog.v1.Response\x129\n" +
-	"\aResolve\x12\x19.onelog.v1.ResolveRequest\x1a\x13.onelog.v1.Response\x12?\n" +
+	"\aResolve\x12\x19.onelog.v1.ResolveRequest\x1a\x13.onelog.v1.Response\x125\n" +
+	"\x05Erase\x12\x17.onelog.v1.EraseRequest\x1a\x13.onelog.v1.Response\x12?\n" +
 	"\x06Stream\x12\x17.onelog.v1.RequestBatch\x1a\x18.onelog.v1.ResponseBatch(\x010\x01\x12>\n" +
 	"\n" +
 	"GetRouting\x12\x1c.onelog.v1.GetRoutingRequest\x1a\x12.onelog.v1.RoutingB6Z4github.com/dorellpay/onelog/proto/onelog/v1;onelogv1b\x06proto3"
@@ -3443,7 +3542,7 @@ func file_onelog_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_onelog_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_onelog_v1_kv_proto_goTypes = []any{
 	(Consistency)(0),             // 0: onelog.v1.Consistency
 	(Condition)(0),               // 1: onelog.v1.Condition
@@ -3477,11 +3576,12 @@ var file_onelog_v1_kv_proto_goTypes = []any{
 	(*CompareAndSetRequest)(nil), // 29: onelog.v1.CompareAndSetRequest
 	(*AppendRequest)(nil),        // 30: onelog.v1.AppendRequest
 	(*ResolveRequest)(nil),       // 31: onelog.v1.ResolveRequest
-	(*TransactRequest)(nil),      // 32: onelog.v1.TransactRequest
-	(*GetRoutingRequest)(nil),    // 33: onelog.v1.GetRoutingRequest
-	(*Routing)(nil),              // 34: onelog.v1.Routing
-	(*Routing_Node)(nil),         // 35: onelog.v1.Routing.Node
-	(*Routing_Shard)(nil),        // 36: onelog.v1.Routing.Shard
+	(*EraseRequest)(nil),         // 32: onelog.v1.EraseRequest
+	(*TransactRequest)(nil),      // 33: onelog.v1.TransactRequest
+	(*GetRoutingRequest)(nil),    // 34: onelog.v1.GetRoutingRequest
+	(*Routing)(nil),              // 35: onelog.v1.Routing
+	(*Routing_Node)(nil),         // 36: onelog.v1.Routing.Node
+	(*Routing_Shard)(nil),        // 37: onelog.v1.Routing.Shard
 }
 var file_onelog_v1_kv_proto_depIdxs = []int32{
 	2,  // 0: onelog.v1.Operation.type:type_name -> onelog.v1.OperationType
@@ -3508,9 +3608,9 @@ var file_onelog_v1_kv_proto_depIdxs = []int32{
 	3,  // 21: onelog.v1.Resolution.outcome:type_name -> onelog.v1.Outcome
 	17, // 22: onelog.v1.Resolution.error:type_name -> onelog.v1.Error
 	14, // 23: onelog.v1.RequestBatch.requests:type_name -> onelog.v1.Request
-	33, // 24: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
+	34, // 24: onelog.v1.RequestBatch.get_routing:type_name -> onelog.v1.GetRoutingRequest
 	20, // 25: onelog.v1.ResponseBatch.responses:type_name -> onelog.v1.Response
-	34, // 26: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
+	35, // 26: onelog.v1.ResponseBatch.routing:type_name -> onelog.v1.Routing
 	24, // 27: onelog.v1.ResponseBatch.leaders:type_name -> onelog.v1.Leadership
 	0,  // 28: onelog.v1.GetRequest.consistency:type_name -> onelog.v1.Consistency
 	1,  // 29: onelog.v1.PutRequest.condition:type_name -> onelog.v1.Condition
@@ -3526,38 +3626,42 @@ var file_onelog_v1_kv_proto_depIdxs = []int32{
 	12, // 39: onelog.v1.AppendRequest.idempotency:type_name -> onelog.v1.Idempotency
 	10, // 40: onelog.v1.AppendRequest.session:type_name -> onelog.v1.Session
 	12, // 41: onelog.v1.ResolveRequest.idempotency:type_name -> onelog.v1.Idempotency
-	7,  // 42: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
-	12, // 43: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
-	10, // 44: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
-	35, // 45: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
-	36, // 46: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
-	25, // 47: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
-	26, // 48: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
-	27, // 49: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
-	28, // 50: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
-	29, // 51: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
-	32, // 52: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
-	13, // 53: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
-	30, // 54: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
-	31, // 55: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
-	22, // 56: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
-	33, // 57: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
-	20, // 58: onelog.v1.KV.Get:output_type -> onelog.v1.Response
-	20, // 59: onelog.v1.KV.Put:output_type -> onelog.v1.Response
-	20, // 60: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
-	20, // 61: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
-	20, // 62: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
-	20, // 63: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
-	20, // 64: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
-	20, // 65: onelog.v1.KV.Append:output_type -> onelog.v1.Response
-	20, // 66: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
-	23, // 67: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
-	34, // 68: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
-	58, // [58:69] is the sub-list for method output_type
-	47, // [47:58] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	12, // 42: onelog.v1.EraseRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 43: onelog.v1.EraseRequest.session:type_name -> onelog.v1.Session
+	7,  // 44: onelog.v1.TransactRequest.operations:type_name -> onelog.v1.Operation
+	12, // 45: onelog.v1.TransactRequest.idempotency:type_name -> onelog.v1.Idempotency
+	10, // 46: onelog.v1.TransactRequest.session:type_name -> onelog.v1.Session
+	36, // 47: onelog.v1.Routing.nodes:type_name -> onelog.v1.Routing.Node
+	37, // 48: onelog.v1.Routing.shards:type_name -> onelog.v1.Routing.Shard
+	25, // 49: onelog.v1.KV.Get:input_type -> onelog.v1.GetRequest
+	26, // 50: onelog.v1.KV.Put:input_type -> onelog.v1.PutRequest
+	27, // 51: onelog.v1.KV.Delete:input_type -> onelog.v1.DeleteRequest
+	28, // 52: onelog.v1.KV.Increment:input_type -> onelog.v1.IncrementRequest
+	29, // 53: onelog.v1.KV.CompareAndSet:input_type -> onelog.v1.CompareAndSetRequest
+	33, // 54: onelog.v1.KV.Transact:input_type -> onelog.v1.TransactRequest
+	13, // 55: onelog.v1.KV.Scan:input_type -> onelog.v1.ScanRequest
+	30, // 56: onelog.v1.KV.Append:input_type -> onelog.v1.AppendRequest
+	31, // 57: onelog.v1.KV.Resolve:input_type -> onelog.v1.ResolveRequest
+	32, // 58: onelog.v1.KV.Erase:input_type -> onelog.v1.EraseRequest
+	22, // 59: onelog.v1.KV.Stream:input_type -> onelog.v1.RequestBatch
+	34, // 60: onelog.v1.KV.GetRouting:input_type -> onelog.v1.GetRoutingRequest
+	20, // 61: onelog.v1.KV.Get:output_type -> onelog.v1.Response
+	20, // 62: onelog.v1.KV.Put:output_type -> onelog.v1.Response
+	20, // 63: onelog.v1.KV.Delete:output_type -> onelog.v1.Response
+	20, // 64: onelog.v1.KV.Increment:output_type -> onelog.v1.Response
+	20, // 65: onelog.v1.KV.CompareAndSet:output_type -> onelog.v1.Response
+	20, // 66: onelog.v1.KV.Transact:output_type -> onelog.v1.Response
+	20, // 67: onelog.v1.KV.Scan:output_type -> onelog.v1.Response
+	20, // 68: onelog.v1.KV.Append:output_type -> onelog.v1.Response
+	20, // 69: onelog.v1.KV.Resolve:output_type -> onelog.v1.Response
+	20, // 70: onelog.v1.KV.Erase:output_type -> onelog.v1.Response
+	23, // 71: onelog.v1.KV.Stream:output_type -> onelog.v1.ResponseBatch
+	35, // 72: onelog.v1.KV.GetRouting:output_type -> onelog.v1.Routing
+	61, // [61:73] is the sub-list for method output_type
+	49, // [49:61] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_onelog_v1_kv_proto_init() }
@@ -3577,7 +3681,7 @@ func file_onelog_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_v1_kv_proto_rawDesc), len(file_onelog_v1_kv_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

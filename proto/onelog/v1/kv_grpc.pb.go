@@ -28,6 +28,7 @@ const (
 	KV_Scan_FullMethodName          = "/onelog.v1.KV/Scan"
 	KV_Append_FullMethodName        = "/onelog.v1.KV/Append"
 	KV_Resolve_FullMethodName       = "/onelog.v1.KV/Resolve"
+	KV_Erase_FullMethodName         = "/onelog.v1.KV/Erase"
 	KV_Stream_FullMethodName        = "/onelog.v1.KV/Stream"
 	KV_GetRouting_FullMethodName    = "/onelog.v1.KV/GetRouting"
 )
@@ -52,6 +53,7 @@ type KVClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*Response, error)
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*Response, error)
 	Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc.CallOption) (*Response, error)
+	Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*Response, error)
 	// Stream carries batches of requests. Each request gets one response with
 	// its id, in any order. An empty batch is a ping, which the server answers
 	// at once with a batch that may be empty. With the metadata
@@ -159,6 +161,16 @@ func (c *kVClient) Resolve(ctx context.Context, in *ResolveRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *kVClient) Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*Response, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Response)
+	err := c.cc.Invoke(ctx, KV_Erase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_Stream_FullMethodName, cOpts...)
@@ -202,6 +214,7 @@ type KVServer interface {
 	Scan(context.Context, *ScanRequest) (*Response, error)
 	Append(context.Context, *AppendRequest) (*Response, error)
 	Resolve(context.Context, *ResolveRequest) (*Response, error)
+	Erase(context.Context, *EraseRequest) (*Response, error)
 	// Stream carries batches of requests. Each request gets one response with
 	// its id, in any order. An empty batch is a ping, which the server answers
 	// at once with a batch that may be empty. With the metadata
@@ -245,6 +258,9 @@ func (UnimplementedKVServer) Append(context.Context, *AppendRequest) (*Response,
 }
 func (UnimplementedKVServer) Resolve(context.Context, *ResolveRequest) (*Response, error) {
 	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
+}
+func (UnimplementedKVServer) Erase(context.Context, *EraseRequest) (*Response, error) {
+	return nil, status.Error(codes.Unimplemented, "method Erase not implemented")
 }
 func (UnimplementedKVServer) Stream(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
@@ -435,6 +451,24 @@ func _KV_Resolve_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_Erase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EraseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).Erase(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_Erase_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).Erase(ctx, req.(*EraseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(KVServer).Stream(&grpc.GenericServerStream[RequestBatch, ResponseBatch]{ServerStream: stream})
 }
@@ -502,6 +536,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Resolve",
 			Handler:    _KV_Resolve_Handler,
+		},
+		{
+			MethodName: "Erase",
+			Handler:    _KV_Erase_Handler,
 		},
 		{
 			MethodName: "GetRouting",

@@ -223,7 +223,9 @@ type RecordExtension struct {
 	// The deadline time at which the leader removes the record. The record itself has no expiry, so the engine keeps it.
 	DeadlineMs uint64 `protobuf:"varint,1,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// An onelog.v1.OperationList that runs with that removal.
-	OnExpiry      []byte `protobuf:"bytes,2,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
+	OnExpiry []byte `protobuf:"bytes,2,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
+	// The import that has written the record, or 0.
+	ImportId      uint64 `protobuf:"fixed64,3,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,78 @@ func (x *RecordExtension) GetOnExpiry() []byte {
 	return nil
 }
 
+func (x *RecordExtension) GetImportId() uint64 {
+	if x != nil {
+		return x.ImportId
+	}
+	return 0
+}
+
+// Suspension names the work that a shard does not start by itself until a resume.
+type Suspension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The on_expiry of the records up to this version, which a restore or a recovery has brought back.
+	MaxVersion uint64 `protobuf:"varint,1,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// The on_expiry of the records of these imports, oldest first.
+	ImportIds []uint64 `protobuf:"fixed64,2,rep,packed,name=import_ids,json=importIds,proto3" json:"import_ids,omitempty"`
+	// Unless 0, the shard has lost entries before this cluster time. Its intents up to max_version, and earlier
+	// intents whose home it is, are not presumed to be aborted.
+	LossTimeMs    uint64 `protobuf:"varint,3,opt,name=loss_time_ms,json=lossTimeMs,proto3" json:"loss_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_onelog_node_v1_effect_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_effect_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_effect_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Suspension) GetMaxVersion() uint64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
+func (x *Suspension) GetImportIds() []uint64 {
+	if x != nil {
+		return x.ImportIds
+	}
+	return nil
+}
+
+func (x *Suspension) GetLossTimeMs() uint64 {
+	if x != nil {
+		return x.LossTimeMs
+	}
+	return 0
+}
+
 type Intent_Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An engine key. For an append it is the prefix.
@@ -289,7 +363,7 @@ type Intent_Write struct {
 
 func (x *Intent_Write) Reset() {
 	*x = Intent_Write{}
-	mi := &file_onelog_node_v1_effect_proto_msgTypes[4]
+	mi := &file_onelog_node_v1_effect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +375,7 @@ func (x *Intent_Write) String() string {
 func (*Intent_Write) ProtoMessage() {}
 
 func (x *Intent_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_effect_proto_msgTypes[4]
+	mi := &file_onelog_node_v1_effect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +436,7 @@ type Decision_Part struct {
 
 func (x *Decision_Part) Reset() {
 	*x = Decision_Part{}
-	mi := &file_onelog_node_v1_effect_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_effect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +448,7 @@ func (x *Decision_Part) String() string {
 func (*Decision_Part) ProtoMessage() {}
 
 func (x *Decision_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_effect_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_effect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,11 +508,20 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\x0eRequestSummary\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x1b\n" +
-	"\tis_expiry\x18\x04 \x01(\bR\bisExpiryJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"O\n" +
+	"\tis_expiry\x18\x04 \x01(\bR\bisExpiryJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"l\n" +
 	"\x0fRecordExtension\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x04R\n" +
 	"deadlineMs\x12\x1b\n" +
-	"\ton_expiry\x18\x02 \x01(\fR\bonExpiryB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
+	"\ton_expiry\x18\x02 \x01(\fR\bonExpiry\x12\x1b\n" +
+	"\timport_id\x18\x03 \x01(\x06R\bimportId\"n\n" +
+	"\n" +
+	"Suspension\x12\x1f\n" +
+	"\vmax_version\x18\x01 \x01(\x04R\n" +
+	"maxVersion\x12\x1d\n" +
+	"\n" +
+	"import_ids\x18\x02 \x03(\x06R\timportIds\x12 \n" +
+	"\floss_time_ms\x18\x03 \x01(\x04R\n" +
+	"lossTimeMsB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
 
 var (
 	file_onelog_node_v1_effect_proto_rawDescOnce sync.Once
@@ -452,18 +535,19 @@ func file_onelog_node_v1_effect_proto_rawDescGZIP() []byte {
 	return file_onelog_node_v1_effect_proto_rawDescData
 }
 
-var file_onelog_node_v1_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_onelog_node_v1_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_onelog_node_v1_effect_proto_goTypes = []any{
 	(*Intent)(nil),          // 0: onelog.node.v1.Intent
 	(*Decision)(nil),        // 1: onelog.node.v1.Decision
 	(*RequestSummary)(nil),  // 2: onelog.node.v1.RequestSummary
 	(*RecordExtension)(nil), // 3: onelog.node.v1.RecordExtension
-	(*Intent_Write)(nil),    // 4: onelog.node.v1.Intent.Write
-	(*Decision_Part)(nil),   // 5: onelog.node.v1.Decision.Part
+	(*Suspension)(nil),      // 4: onelog.node.v1.Suspension
+	(*Intent_Write)(nil),    // 5: onelog.node.v1.Intent.Write
+	(*Decision_Part)(nil),   // 6: onelog.node.v1.Decision.Part
 }
 var file_onelog_node_v1_effect_proto_depIdxs = []int32{
-	4, // 0: onelog.node.v1.Intent.writes:type_name -> onelog.node.v1.Intent.Write
-	5, // 1: onelog.node.v1.Decision.parts:type_name -> onelog.node.v1.Decision.Part
+	5, // 0: onelog.node.v1.Intent.writes:type_name -> onelog.node.v1.Intent.Write
+	6, // 1: onelog.node.v1.Decision.parts:type_name -> onelog.node.v1.Decision.Part
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -482,7 +566,7 @@ func file_onelog_node_v1_effect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_effect_proto_rawDesc), len(file_onelog_node_v1_effect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

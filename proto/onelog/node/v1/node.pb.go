@@ -1413,7 +1413,13 @@ type AppliedState struct {
 	Intents   []*Intent   `protobuf:"bytes,81,rep,name=intents,proto3" json:"intents,omitempty"`
 	Decisions []*Decision `protobuf:"bytes,82,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// The start of the engine keys of the shard's timers, or empty if it has never had one. Format version 5.
-	TimerPrefix   []byte `protobuf:"bytes,90,opt,name=timer_prefix,json=timerPrefix,proto3" json:"timer_prefix,omitempty"`
+	TimerPrefix []byte `protobuf:"bytes,90,opt,name=timer_prefix,json=timerPrefix,proto3" json:"timer_prefix,omitempty"`
+	// The partition keys whose erasure has begun and not ended, oldest first. Format version 5.
+	Erasures [][]byte `protobuf:"bytes,100,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// From this deadline time on, the state has no value of the partitions whose erasure has ended. Format version 5.
+	ErasureEndMs uint64 `protobuf:"varint,101,opt,name=erasure_end_ms,json=erasureEndMs,proto3" json:"erasure_end_ms,omitempty"`
+	// Absent unless something is suspended. Format version 5.
+	Suspension    *Suspension `protobuf:"bytes,102,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1590,27 @@ func (x *AppliedState) GetDecisions() []*Decision {
 func (x *AppliedState) GetTimerPrefix() []byte {
 	if x != nil {
 		return x.TimerPrefix
+	}
+	return nil
+}
+
+func (x *AppliedState) GetErasures() [][]byte {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+func (x *AppliedState) GetErasureEndMs() uint64 {
+	if x != nil {
+		return x.ErasureEndMs
+	}
+	return 0
+}
+
+func (x *AppliedState) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
 	}
 	return nil
 }
@@ -1976,8 +2003,14 @@ type ReplicaStatus struct {
 	LacksSpace bool `protobuf:"varint,50,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
 	// Leader only: the key of a record that stays after its expiry, because its on_expiry cannot apply.
 	BlockedExpiryKey []byte `protobuf:"bytes,90,opt,name=blocked_expiry_key,json=blockedExpiryKey,proto3" json:"blocked_expiry_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Leader only: the key of a record that stays after its expiry until a resume.
+	SuspendedExpiryKey []byte `protobuf:"bytes,100,opt,name=suspended_expiry_key,json=suspendedExpiryKey,proto3" json:"suspended_expiry_key,omitempty"`
+	// The unresolved intents, the age of the oldest, and the shard that decides it.
+	IntentCount          uint32 `protobuf:"varint,101,opt,name=intent_count,json=intentCount,proto3" json:"intent_count,omitempty"`
+	OldestIntentAgeMs    uint64 `protobuf:"varint,102,opt,name=oldest_intent_age_ms,json=oldestIntentAgeMs,proto3" json:"oldest_intent_age_ms,omitempty"`
+	OldestIntentHomeSlot uint32 `protobuf:"varint,103,opt,name=oldest_intent_home_slot,json=oldestIntentHomeSlot,proto3" json:"oldest_intent_home_slot,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2204,6 +2237,34 @@ func (x *ReplicaStatus) GetBlockedExpiryKey() []byte {
 		return x.BlockedExpiryKey
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetSuspendedExpiryKey() []byte {
+	if x != nil {
+		return x.SuspendedExpiryKey
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetIntentCount() uint32 {
+	if x != nil {
+		return x.IntentCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetOldestIntentAgeMs() uint64 {
+	if x != nil {
+		return x.OldestIntentAgeMs
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetOldestIntentHomeSlot() uint32 {
+	if x != nil {
+		return x.OldestIntentHomeSlot
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -4404,7 +4465,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x86\a\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x84\b\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4430,7 +4491,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x18last_inherited_expiry_ms\x18F \x01(\x04R\x15lastInheritedExpiryMs\x120\n" +
 	"\aintents\x18Q \x03(\v2\x16.onelog.node.v1.IntentR\aintents\x126\n" +
 	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisions\x12!\n" +
-	"\ftimer_prefix\x18Z \x01(\fR\vtimerPrefixJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +
+	"\ftimer_prefix\x18Z \x01(\fR\vtimerPrefix\x12\x1a\n" +
+	"\berasures\x18d \x03(\fR\berasures\x12$\n" +
+	"\x0eerasure_end_ms\x18e \x01(\x04R\ferasureEndMs\x12:\n" +
+	"\n" +
+	"suspension\x18f \x01(\v2\x1a.onelog.node.v1.SuspensionR\n" +
+	"suspensionJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -4453,7 +4519,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xb2\b\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xef\t\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4494,7 +4560,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x06damage\x18( \x01(\tR\x06damage\x12\x1f\n" +
 	"\vlacks_space\x182 \x01(\bR\n" +
 	"lacksSpace\x12,\n" +
-	"\x12blocked_expiry_key\x18Z \x01(\fR\x10blockedExpiryKeyJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
+	"\x12blocked_expiry_key\x18Z \x01(\fR\x10blockedExpiryKey\x120\n" +
+	"\x14suspended_expiry_key\x18d \x01(\fR\x12suspendedExpiryKey\x12!\n" +
+	"\fintent_count\x18e \x01(\rR\vintentCount\x12/\n" +
+	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x125\n" +
+	"\x17oldest_intent_home_slot\x18g \x01(\rR\x14oldestIntentHomeSlotJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4801,6 +4871,7 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*RepairPage_Gap)(nil),              // 58: onelog.node.v1.RepairPage.Gap
 	(*Intent)(nil),                      // 59: onelog.node.v1.Intent
 	(*Decision)(nil),                    // 60: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 61: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -4825,81 +4896,82 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	21, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
 	59, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
 	60, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	13, // 22: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 23: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 24: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	26, // 25: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	54, // 26: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	28, // 27: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	6,  // 28: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	8,  // 29: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 30: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	13, // 31: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	55, // 32: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	36, // 33: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 34: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	36, // 35: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	56, // 36: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	43, // 37: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	12, // 38: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	36, // 39: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	47, // 40: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	19, // 41: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	57, // 42: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	58, // 43: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	44, // 44: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	19, // 45: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 46: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	37, // 47: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	25, // 48: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	29, // 49: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	29, // 50: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 51: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 52: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	30, // 53: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	31, // 54: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	32, // 55: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	33, // 56: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	34, // 57: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	35, // 58: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	38, // 59: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	50, // 60: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	46, // 61: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	46, // 62: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	46, // 63: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	40, // 64: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	39, // 65: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	41, // 66: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	39, // 67: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	51, // 68: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 69: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	27, // 70: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 71: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 72: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 73: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 74: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	13, // 75: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 76: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 77: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 79: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 80: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 81: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	45, // 82: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	50, // 83: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	48, // 84: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	49, // 85: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	3,  // 86: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	50, // 87: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	42, // 88: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	52, // 89: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	52, // 90: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 91: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	70, // [70:92] is the sub-list for method output_type
-	48, // [48:70] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	61, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	13, // 23: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 24: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	4,  // 25: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	26, // 26: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	54, // 27: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	28, // 28: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	6,  // 29: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	8,  // 30: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 31: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	13, // 32: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	55, // 33: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	36, // 34: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	8,  // 35: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	36, // 36: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	56, // 37: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	43, // 38: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	12, // 39: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	36, // 40: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	47, // 41: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	19, // 42: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	57, // 43: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	58, // 44: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	44, // 45: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	19, // 46: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	6,  // 47: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	37, // 48: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	25, // 49: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	29, // 50: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	29, // 51: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	8,  // 52: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	3,  // 53: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	30, // 54: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	31, // 55: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	32, // 56: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	33, // 57: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	34, // 58: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	35, // 59: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	38, // 60: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	50, // 61: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	46, // 62: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	46, // 63: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	46, // 64: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	40, // 65: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	39, // 66: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	41, // 67: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	39, // 68: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	51, // 69: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	3,  // 70: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	27, // 71: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	3,  // 72: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	3,  // 73: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	3,  // 74: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	8,  // 75: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	13, // 76: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	3,  // 77: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	3,  // 78: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	3,  // 79: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	3,  // 80: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	3,  // 81: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	3,  // 82: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	45, // 83: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	50, // 84: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	48, // 85: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	49, // 86: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	3,  // 87: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	50, // 88: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	42, // 89: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	52, // 90: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	52, // 91: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	3,  // 92: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	71, // [71:93] is the sub-list for method output_type
+	49, // [49:71] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }

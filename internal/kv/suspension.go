@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// A shard suspends the work that it starts by itself while its state may be incomplete: the on_expiry of the
+// records of an unfinished import, and of those that a restore or a recovery has brought back, whose capture may be
+// lost. A recovery also suspends presumed abort, because it may have lost a decision or a resolution.
+//
+// Invariants:
+//   - A suspended record behaves as if its deadline had not come. It keeps its timer, which sweeps pass.
+//   - Each change of the nodev1.Suspension replaces it, and one that lifts anything sends the sweeps back to the first timer.
+//   - Nothing that was written after a restore or a recovery is suspended by it.
+
+// maxSuspendedImportCount bounds the unfinished imports of a shard. A further one resumes the oldest.
+const maxSuspendedImportCount = 16
+
+// Suspend changes the state of a shard that is being restored or recovered, after its version counter
+// was raised. lossTimeMs follows its lost entries. It is 0 if all shards return to one cut, at which presumed abort is right.
+func Suspend(state *nodev1.AppliedState, lossTimeMs uint64) {
+	state.Suspension = &nodev1.Suspension{MaxVersion: state.LastVersion, LossTimeMs: max(lossTimeMs, state.Suspension.GetLossTimeMs())}
+}
+
+func (s *State) applySuspension(encoded []byte) error {
+	next := &nodev1.Suspension{}
+	err := next.UnmarshalVT(encoded)
+	if err != nil {
+		return fmt.Errorf("decode suspension of %d bytes: %w", len(encoded), err)
+	}
+	if previous := s.suspension; next.MaxVersion < previous.GetMaxVersion() || len(next.ImportIds) <= len(previous.GetImportIds()) {
+		s.coverTimer(1)
+	}
+	if s.suspension = next; len(encoded) == 0 {
+		s.suspension = nil
+	}
+	return nil
+}
+
+// isSuspended takes a record with on_expiry.
+func (e *Evaluator) isSuspended(record keyspace.Record) bool {
+	return e.suspension != nil && (record.Version <= e.suspension.MaxVersion || slices.Contains(e.suspension.ImportIds, decodeExtension(record).ImportId))
+}
+
+// suspendImport accompanies the put of a record with on_expiry. importID may be 0.
+func (e *Evaluator) suspendImport(importID uint64) {
+	if importIDs := e.suspension.GetImportIds(); importID != 0 && !slices.Contains(importIDs, importID) {
+		e.logSuspension(&nodev1.Suspension{
+			MaxVersion: e.suspension.GetMaxVersion(), LossTimeMs: e.suspension.GetLossTimeMs(),
+			ImportIds: slices.Concat(importIDs[max(len(importIDs)+1-maxSuspendedImportCount, 0):], []uint64{importID}),
+		})
+	}
+}
+
+// executeResume lifts the suspension of one import, or else all.
+func (e *Evaluator) executeResume(importID uint64) *onelogv1.Response {
+	if index := slices.Index(e.suspension.GetImportIds(), importID); index >= 0 {
+		next := e.suspension.CloneVT()
+		next.ImportIds = slices.Delete(next.ImportIds, index, index+1)
+		e.logSuspension(next)
+	} else if importID == 0 && e.suspension != nil {
+		e.logSuspension(&nodev1.Suspension{})
+	}
+	return newResponse(request.Applied, 1)
+}
+
+func (e *Evaluator) logSuspension(next *nodev1.Suspension) {
+	// Marshaling cannot fail.
+	encoded, _ := next.MarshalVT()
+	e.entry = wire.AppendBytes(append(e.entry, tagSuspension), encoded)
+	if e.suspension = next; len(encoded) == 0 {
+		e.suspension = nil
+	}
+}
+
+// GetSuspendedExpiryKey returns the key of a due record whose on_expiry is suspended, if the sweeps have passed one.
+func (e *Evaluator) GetSuspendedExpiryKey() []byte {
+	if e.suspension == nil {
+		return nil
+	}
+	return e.timers.suspendedKey
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// erasureWaiters are the tasks of a leader that wait for the erasure of a partition to end. The shard's task limits bound them.
+type erasureWaiters struct {
+	// blocked have not been evaluated. The entries of erasing have been applied, and their responses are ready.
+	blocked, erasing []*Task
+}
+
+func (w *erasureWaiters) hasTasks() bool { return len(w.blocked)+len(w.erasing) > 0 }
+
+// awaitErasure keeps a task that cannot be evaluated before an erasure has ended, and reports whether it has.
+func (s *Shard) awaitErasure(task *Task) (isKept bool) {
+	l := s.leader
+	if isKept = l.evaluator.MustAwaitErasure(&task.Task); isKept {
+		l.erasure.blocked = append(l.erasure.blocked, task)
+	}
+	return isKept
+}
+
+// resumeAfterErasure continues the tasks whose erasure has ended, and ends those whose caller has left.
+func (s *Shard) resumeAfterErasure() {
+	l, now := s.leader, s.host.GetElapsedMilli()
+	waiters := l.erasure
+	l.erasure = erasureWaiters{}
+	for _, task := range waiters.erasing {
+		if s.state.IsErasing(&task.Task) {
+			l.erasure.erasing = append(l.erasure.erasing, task)
+		} else {
+			s.finishTask(task, task.response)
+		}
+	}
+	for _, task := range waiters.blocked {
+		if task.hasCallerLeft(now) {
+			s.dropTask(task)
+		} else if !s.awaitErasure(task) {
+			s.startTask(task)
+		}
+	}
+}
+
+// abandonErasures answers the waiters of a leadership that has ended. The next leader completes the erasures.
+func (s *Shard) abandonErasures(ended *leadership, successorNodeID uint32) {
+	for _, task := range ended.erasure.erasing {
+		failure := request.NewRefusalError(request.ReasonLeaderChange, "the leader changed during the erasure, which continues")
+		s.finishTask(task, &onelogv1.Response{Outcome: request.Unknown, Error: failure})
+	}
+	for _, task := range ended.erasure.blocked {
+		s.redirectTask(task, successorNodeID)
+	}
+}

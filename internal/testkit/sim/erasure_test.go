@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// The keys of erasedBatchCount transactions take several steps of an erasure.
+	erasedBatchCount, erasedBatchSize, erasedKeySize = 6, 5, 900
+)
+
+// erasedCustomer fills one partition after the other, and erases each while it reads the first and the last record.
+type erasedCustomer struct {
+	holdAccount
+	erasureCount int
+}
+
+func (c *erasedCustomer) getKey(index int) []byte {
+	return fmt.Appendf(nil, "%04d/%s/%s", index, c.tag, strings.Repeat("x", erasedKeySize))
+}
+
+func (c *erasedCustomer) runErasure() {
+	c.erasureCount++
+	c.tag = fmt.Sprintf("{customer%d}", c.erasureCount)
+	for batch := range erasedBatchCount {
+		var puts []*onelogv1.Operation
+		for index := range erasedBatchSize {
+			puts = append(puts, &onelogv1.Operation{Type: request.Put, Key: c.getKey(batch*erasedBatchSize + index), Value: []byte("secret")})
+		}
+		c.sendUntilDefinite(fmt.Sprint("fill", batch), puts...)
+	}
+	first := &onelogv1.Operation{Type: request.Get, Key: c.getKey(0)}
+	last := &onelogv1.Operation{Type: request.Get, Key: c.getKey(erasedBatchCount*erasedBatchSize - 1)}
+	counter := &onelogv1.Operation{Type: request.Increment, Key: []byte(c.tag + "/count"), Delta: 1}
+	hold := &onelogv1.Operation{Type: request.Put, Key: []byte(c.tag + "/hold"), TtlMs: 1 + c.random.Uint64N(30)}
+	_ = request.SetOnExpiry(hold, []*onelogv1.Operation{counter})
+	c.sendUntilDefinite("read", first, counter, hold)
+
+	stopReads := runInBackground(c.ctx, func(ctx context.Context) {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			for _, consistency := range []onelogv1.Consistency{linearizable, follower} {
+				read := c.sendThroughClient(&onelogv1.Request{Operations: []*onelogv1.Operation{first, last}, Consistency: consistency}, time.Second)
+				if read.Outcome == request.Applied && string(read.Results[0].Value) != string(read.Results[1].Value) {
+					c.reportViolation("a read has found a part of erasure %d", c.erasureCount)
+				}
+			}
+		}
+	})
+	erase := &onelogv1.Operation{Type: request.Erase, Key: []byte(c.tag)}
+	c.sendUntilDefinite("erase", erase)
+	stopReads()
+
+	repeat := c.sendUntilDefinite("read", first, counter, hold)
+	after := c.sendUntilDefinite("after", first, last, &onelogv1.Operation{Type: request.Get, Key: hold.Key}, counter)
+	c.sendUntilDefinite("erase", erase)
+	again := c.sendUntilDefinite("again", counter)
+	if c.ctx.Err() != nil {
+		return
+	}
+	if repeat.Outcome != request.Applied || !repeat.Results[0].EqualVT(&onelogv1.Result{IsErased: true}) {
+		c.reportViolation("a repeat after erasure %d returned %v", c.erasureCount, repeat)
+	}
+	if results := after.Results; results[0].Version+results[1].Version+results[2].Version != 0 || results[3].Counter != 1 || again.Results[0].Counter != 2 {
+		c.reportViolation("the requests after erasure %d returned %v and %v", c.erasureCount, after, again)
+	}
+}
+
+func TestSimulation_ErasesEachPartitionAtomicallyAndOnceUnderFaults(t *testing.T) {
+	runWithFaultSeeds(t, func(t *testing.T, options options, random *rand.Rand) {
+		runSimulation(t, options, func(s *simulation) {
+			defer s.startLoadSchedule()()
+			ctx, cancel := context.WithCancel(s.ctx)
+			defer cancel()
+			customer := &erasedCustomer{holdAccount: holdAccount{simulation: s, random: rand.New(rand.NewPCG(options.seed, 0))}}
+			var group sync.WaitGroup
+			group.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Second) {
+					customer.runErasure()
+				}
+			})
+			time.Sleep(2 * time.Second)
+			s.runFaultSchedule(random)
+			s.healAll()
+			defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
+			cancel()
+			group.Wait()
+			require.Positive(s.t, customer.erasureCount)
+		})
+	})
+}
+
+func TestSimulation_FinishesAnErasureWhoseLeaderCrashes(t *testing.T) {
+	runBubble(t, newOptions(), func(s *simulation) {
+		s.startNodes()
+		require.NoError(s.t, s.initializeCluster())
+		s.waitUntilHealthy()
+		s.createWorkload()
+		customer := &erasedCustomer{holdAccount: holdAccount{simulation: s}}
+		for delay := time.Duration(0); delay < 32*time.Millisecond; delay += 4 * time.Millisecond {
+			customer.tag = "{" + string(s.getKey(1, delay.String())) + "}"
+			var gets []*onelogv1.Operation
+			for batch := range erasedBatchCount {
+				var puts []*onelogv1.Operation
+				for index := range erasedBatchSize {
+					puts = append(puts, &onelogv1.Operation{Type: request.Put, Key: customer.getKey(batch*erasedBatchSize + index), Value: []byte("secret")})
+				}
+				s.applyRequest(&onelogv1.Request{Operations: puts})
+				gets = append(gets, &onelogv1.Operation{Type: request.Get, Key: puts[0].Key})
+			}
+			leader := s.monitor.findLatestLeader(1)
+			erase := newRequest(&onelogv1.Operation{Type: request.Erase, Key: []byte(customer.tag)})
+			s.goroutines.Go(func() { leader.sendRequest(erase, time.Second) })
+			time.Sleep(delay)
+			leader.crashProcess(simdisk.ProcessCrash)
+			results := s.applyRequest(&onelogv1.Request{Operations: gets}).Results
+			require.Equal(s.t, results[0].Value, results[len(results)-1].Value, "crash after %s", delay)
+			customer.erasureCount += 1 - len(results[0].Value)/len("secret")
+			leader.startProcess()
+			s.waitUntilHealthy()
+		}
+		require.Positive(s.t, customer.erasureCount)
+	})
+}
