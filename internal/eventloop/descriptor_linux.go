@@ -124,7 +124,9 @@ func (l *Loop) newDriver(s *Socket, connection net.Conn) (driver, error) {
 		if err != nil {
 			return nil, err
 		}
-		err = p.writer.open()
+		if !l.servesOnlySockets {
+			err = p.writer.open()
+		}
 		if err != nil && l.OnWriteRefusal != nil {
 			l.OnWriteRefusal(err)
 		}

@@ -37,6 +37,8 @@ type Loop struct {
 	// file writes, at most once. It is set before the first socket, and must not call the loop.
 	OnWriteRefusal func(error)
 
+	// servesOnlySockets is set by Start. Such a loop takes none of the system's limited contexts for file writes.
+	servesOnlySockets bool
 	// poller is nil until a socket needs it.
 	poller    atomic.Pointer[poller]
 	waitState atomic.Int32
@@ -71,6 +73,12 @@ type Loop struct {
 	drainedAt time.Duration
 	// isDrained is set if the latest cycle has read all input.
 	isDrained bool
+	// polledAt is the offset from startTime at which the latest wait for events ended.
+	polledAt time.Duration
+	// servedCount counts the events and notifications since pacePolls.
+	servedCount int
+	// deferredWakes are the loops that WakeLater has named in this cycle.
+	deferredWakes []*Loop
 }
 
 // New returns a loop without sockets.
@@ -126,7 +134,7 @@ func (l *Loop) Poll(timeout time.Duration) {
 		timeout = l.beginWait(stateWaitsForPoller, timeout)
 		events := p.waitForEvents(timeout)
 		l.endWait(timeout)
-		l.hasMoreEvents = p.isFull(events)
+		l.hasMoreEvents, l.polledAt, l.servedCount = p.isFull(events), l.busySince, l.servedCount+events
 		p.dispatchEvents(events)
 	} else {
 		if timeout = l.beginWait(stateWaitsForChannel, timeout); timeout > 0 {
@@ -139,6 +147,7 @@ func (l *Loop) Poll(timeout time.Duration) {
 		l.endWait(timeout)
 	}
 	l.recordProgress()
+	l.wakeDeferred()
 	l.serveNotified()
 	l.isWoken.Store(false)
 }
@@ -203,6 +212,8 @@ func (l *Loop) serveNotified() {
 		s.serveNotification()
 		l.recordProgress()
 	}
+	l.wakeDeferred()
+	l.servedCount += len(sockets)
 	clear(sockets)
 	l.spare = sockets
 }
@@ -231,14 +242,16 @@ func (l *Loop) Close() {
 	l.drivers.Wait()
 }
 
-// Start polls on a new goroutine, for an owner that has no other input. stop closes the loop.
+// Start polls on a new goroutine, for an owner that has no other input. It precedes Attach. stop closes the loop.
 func (l *Loop) Start() (stop func()) {
+	l.servesOnlySockets = true
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
 		defer l.Close()
 		for ctx.Err() == nil {
 			l.Poll(time.Hour)
+			l.pacePolls()
 		}
 	})
 	return func() {

@@ -70,7 +70,10 @@ func (p *poller) waitForEvents(timeout time.Duration) int {
 		p.yieldTime = now.Add(yieldInterval)
 		runtime.Gosched()
 	}
-	count, err := unix.EpollWait(p.epollFD, p.events[:], int((max(timeout, 0)+time.Millisecond-1)/time.Millisecond))
+	if timeout <= 0 {
+		return takeEvents(uintptr(p.epollFD), p.events[:])
+	}
+	count, err := unix.EpollWait(p.epollFD, p.events[:], int((timeout+time.Millisecond-1)/time.Millisecond))
 	if err != nil && !errors.Is(err, unix.EINTR) {
 		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", p.epollFD, err))
 	}

@@ -20,6 +20,9 @@ func (*poller) isFull(int) bool                 { return false }
 func (*poller) dispatchEvents(int)              {}
 func (*poller) interrupt()                      {}
 func (*poller) close()                          {}
+func (*poller) getSocketCount() int             { return 0 }
+
+func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }
 
 // CanWrite reports whether StartWrite is available, which it is only on Linux.
 func (*Loop) CanWrite() bool { return false }

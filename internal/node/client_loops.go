@@ -11,13 +11,15 @@ import (
 const (
 	// maxWorkerSocketCount bounds the sockets of a worker's loop. With thousands, each
 	// acknowledgement of a peer or of the log would wait for a round over all clients.
-	maxWorkerSocketCount = 32
-	// maxSpareLoopCount bounds the client loops that a node's cores, rather than its workers, call for.
-	maxSpareLoopCount = 3
+	maxWorkerSocketCount = 16
+	// maxLoopsPerWorker keeps the loops busy enough to serve several sockets per wakeup.
+	maxLoopsPerWorker = 2
 )
 
 func (s *store) startClientLoops() {
-	for range max(len(s.workers), min(runtime.GOMAXPROCS(0)/2, maxSpareLoopCount)) {
+	// With many clients the sockets cost more than the shards do, so the loops get the processors that the workers leave.
+	workerCount := len(s.workers)
+	for range min(max(runtime.GOMAXPROCS(0)-workerCount, workerCount), maxLoopsPerWorker*workerCount) {
 		loop := eventloop.New()
 		s.transport.WatchLoop(loop)
 		s.clientLoops, s.stopClientLoops = append(s.clientLoops, loop), append(s.stopClientLoops, loop.Start())

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
@@ -44,6 +45,8 @@ type Call struct {
 	TimeoutMs uint32
 	// ClientLoad is the number of requests that the call's client has in progress on this node.
 	ClientLoad uint32
+	// Origin is nil, or the loop on whose goroutine Submit runs. The worker is then woken when that loop's cycle ends.
+	Origin *eventloop.Loop
 }
 
 func (c Call) reply(response *onelogv1.Response) {
@@ -80,7 +83,13 @@ func (n *Node) Submit(calls []Call) {
 		if workerMask&(1<<index) == 0 {
 			continue
 		}
-		for _, refused := range w.admitTasks(tasks) {
+		refusals := w.admitTasks(tasks)
+		if origin := calls[0].Origin; origin != nil {
+			origin.WakeLater(w.loop)
+		} else {
+			w.signal()
+		}
+		for _, refused := range refusals {
 			response := kv.NewTransientRefusal(refused.reason, "the node has too many requests in progress")
 			if s.ctx.Err() != nil {
 				response = shard.NewRedirect(0)
@@ -101,7 +110,7 @@ type refusedTask struct {
 	reason onelogv1.RefusalReason
 }
 
-// admitTasks queues the tasks of this worker's shards, and returns those that it refuses.
+// admitTasks queues the tasks of this worker's shards, and returns those that it refuses. The caller wakes the worker.
 func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 	w.mutex.Lock()
 	for index := range tasks {
@@ -128,7 +137,6 @@ func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 		w.inbox.tasks = append(w.inbox.tasks, task)
 	}
 	w.mutex.Unlock()
-	w.signal()
 	return refused
 }
 

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"sync"
 	"sync/atomic"
 
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -12,16 +11,13 @@ import (
 type flightTable struct {
 	count atomic.Int64
 
-	// mutex is shared only by the stream's two goroutines.
-	mutex    sync.Mutex
+	// The other fields belong to the link's connection, or else to its goroutine.
 	attempts []attempt
 	freeIDs  []uint64
 }
 
 // addAttempts sets the ID of each attempt.
 func (t *flightTable) addAttempts(attempts []attempt) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	for index := range attempts {
 		a := &attempts[index]
 		if last := len(t.freeIDs) - 1; last >= 0 {
@@ -37,8 +33,6 @@ func (t *flightTable) addAttempts(attempts []attempt) {
 
 // takeAnswered appends the attempt of each response, or a zero one for an unknown ID.
 func (t *flightTable) takeAnswered(responses []*onelogv1.Response, answered []attempt) []attempt {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	for _, response := range responses {
 		var a attempt
 		if id := response.Id; id < uint64(len(t.attempts)) && t.attempts[id].call != nil {
@@ -52,8 +46,6 @@ func (t *flightTable) takeAnswered(responses []*onelogv1.Response, answered []at
 
 // takeAll empties the table, and appends its attempts.
 func (t *flightTable) takeAll(attempts []attempt) []attempt {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	for _, a := range t.attempts {
 		if a.call != nil {
 			attempts = append(attempts, a)

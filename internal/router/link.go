@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/wakeup"
@@ -56,6 +57,11 @@ type link struct {
 	// A reconnection waits for connectionRequest. backoffSkip ends the delay before it.
 	connectionRequest, backoffSkip chan struct{}
 	failure                        atomic.Pointer[error]
+
+	// socket is nil while no event loop serves the link.
+	socket atomic.Pointer[eventloop.Socket]
+	// isDue is set from the trigger's firing until the connection takes the queue.
+	isDue atomic.Bool
 
 	startOnce sync.Once
 	isStarted atomic.Bool
@@ -133,10 +139,18 @@ func (l *link) getFailure() *onelogv1.Error {
 // miss the goroutine.
 func (l *link) startLink() {
 	l.startOnce.Do(func() {
-		l.trigger = rpc.NewBatchTrigger()
+		l.trigger = rpc.NewBatchTrigger(l.notifySocket)
 		l.isStarted.Store(true)
 		l.router.group.Go(l.runStreams)
 	})
+}
+
+// notifySocket makes the connection send what is queued.
+func (l *link) notifySocket() {
+	l.isDue.Store(true)
+	if socket := l.socket.Load(); socket != nil {
+		socket.Notify()
+	}
 }
 
 // enqueueAttempt queues an attempt on a started link.

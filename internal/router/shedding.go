@@ -1,13 +1,11 @@
 package router
 
 import (
-	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/admission"
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -66,11 +64,8 @@ func (l *link) shedCall(isRead bool) (isShed bool) {
 	return true
 }
 
-// pauseAfterBatch lets the next batch grow.
-func (l *link) pauseAfterBatch(ctx context.Context) {
-	if l.writeShedder.permille.Load() != 0 || l.readShedder.permille.Load() != 0 {
-		_ = clock.Sleep(ctx, shedBatchInterval)
-	}
+func (l *link) isShedding() bool {
+	return l.writeShedder.permille.Load() != 0 || l.readShedder.permille.Load() != 0
 }
 
 func (l *link) appendShedCounts(buffer []byte) []byte {

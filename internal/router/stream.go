@@ -1,13 +1,7 @@
 package router
 
 import (
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -26,72 +20,8 @@ const minSentAgeMs = 1000
 // clockStep makes the next batch the fastest that the node has seen, which restarts its estimate of delays.
 const clockStep = 24 * time.Hour
 
-// maxRetainedFrameSize bounds the buffer that a stream keeps for its next batch.
-const maxRetainedFrameSize = 64 << 10
-
 // maxRunCount bounds the responses for which a shard's mutex is held at a time.
 const maxRunCount = 64
-
-var errSilent = errors.New("the node does not answer")
-
-// runStream serves the link over one connection, and returns why that ended.
-func (l *link) runStream() error {
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	ctx, cancel := context.WithCancelCause(l.ctx)
-	defer cancel(nil)
-	l.mutex.Lock()
-	l.dropConnection = func() { cancel(errSilent) }
-	connectTimer := time.AfterFunc(connectTimeout, l.dropConnection)
-	l.mutex.Unlock()
-	defer connectTimer.Stop()
-
-	var certificateName atomic.Pointer[string]
-	dialer := l.router.config.Dialer
-	dialer.TLS = observeCertificate(dialer.TLS, &certificateName)
-	isFirst, isDraining := true, false
-	dialer.OnProgress = func() {
-		// The first batch must name the node before the link is usable.
-		if !isFirst {
-			l.progressAt.Store(int64(l.router.getNow()))
-			l.receiveBatch(new(onelogv1.ResponseBatch), nil)
-		}
-		if isDraining {
-			connectTimer.Reset(connectTimeout)
-		}
-	}
-	l.router.connectionCount.Add(1)
-	stream, err := dialer.OpenFramedStream(ctx, l.address, l.router.clusterID)
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	// No request is sent before the node has answered a ping, so a stream that
-	// is refused or never served leaves no outcome unknown. The ping's sent_at_ms
-	// lets the node measure the delay of the first requests.
-	_ = stream.SendFrame(l.router.appendSubscription(l.appendSentAt(make([]byte, rpc.FrameHeaderSize), l.router.getNow())))
-	var answered []attempt
-	for ; ; isFirst = false {
-		batch, err := stream.Recv()
-		if err != nil {
-			return cmp.Or(context.Cause(ctx), err)
-		}
-		// The next dial resolves the host name again.
-		if batch.NodeId != 0 && batch.NodeId != l.nodeID {
-			return fmt.Errorf("the address leads to node %d", batch.NodeId)
-		}
-		l.adoptShedding(batch)
-		answered = l.receiveBatch(batch, answered[:0])
-		l.adoptPushedLeaders(batch.Leaders)
-		if isFirst {
-			connectTimer.Stop()
-			sender.Go(func() { l.sendBatches(ctx, stream, certificateName.Load()) })
-		}
-		// A draining stream carries no ping, so only this timer ends its silence.
-		if isDraining = isDraining || batch.Draining; isDraining {
-			connectTimer.Reset(connectTimeout)
-		}
-	}
-}
 
 // receiveBatch passes responses to their shards. answered is a reusable buffer.
 func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) []attempt {
@@ -146,64 +76,6 @@ func (l *link) deliverResponses(attempts []attempt, responses []*onelogv1.Respon
 			end++
 		}
 		target.handleResponses(attempts[start:end], l, responses[start:end], now)
-	}
-}
-
-func (l *link) sendBatches(ctx context.Context, stream rpc.RequestStream, certificateName *string) {
-	var attempts []attempt
-	var frame []byte
-	// A receive costs less than a select.
-	defer context.AfterFunc(ctx, l.trigger.Fire)()
-	for {
-		if <-l.trigger.Ready; ctx.Err() != nil {
-			return
-		}
-		l.mutex.Lock()
-		needsPing, needsRouting, isDraining := l.needsPing, l.routingAnswer != nil, l.isDraining
-		l.needsPing = false
-		if !isDraining {
-			attempts, l.queue = l.queue, attempts[:0]
-			l.trigger.Reset()
-		}
-		l.mutex.Unlock()
-		if isDraining {
-			_ = stream.CloseSend()
-			return
-		}
-		var err error
-		if needsPing {
-			err = stream.SendFrame(l.router.encodePing(needsRouting))
-		}
-		bindSessions(attempts, certificateName)
-		remaining, withdrawnSize := attempts, sumLargeSizes(attempts)
-		for len(remaining) > 0 && err == nil {
-			var batch []attempt
-			var size int
-			if batch, size, remaining = takeBatch(remaining); len(batch) > 0 {
-				withdrawnSize -= sumLargeSizes(batch)
-				l.inFlight.addAttempts(batch)
-				frame = l.encodeBatch(frame, batch, size)
-				l.router.batchCount.Add(1)
-				err = stream.SendFrame(frame)
-			}
-		}
-		if err != nil {
-			// failAttempts returns them to their shards.
-			l.mutex.Lock()
-			l.queue = append(l.queue, remaining...)
-			l.mutex.Unlock()
-			return
-		}
-		if withdrawnSize > 0 {
-			l.mutex.Lock()
-			l.queue = l.window.releaseSize(l.queue, withdrawnSize)
-			l.mutex.Unlock()
-			l.trigger.Fire()
-		}
-		if clear(attempts); cap(frame) > maxRetainedFrameSize {
-			frame = nil
-		}
-		l.pauseAfterBatch(ctx)
 	}
 }
 

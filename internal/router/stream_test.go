@@ -19,7 +19,7 @@ func TestEncodeBatch_SendsTheRequestOfItsAttemptDuringARenewal(t *testing.T) {
 		defer r.Close()
 		// The test replaces the link's goroutine.
 		s, sender := r.getShard(1), newLink(r, 1, "")
-		sender.startOnce.Do(func() { sender.trigger = rpc.NewBatchTrigger() })
+		sender.startOnce.Do(func() { sender.trigger = rpc.NewBatchTrigger(sender.notifySocket) })
 		s.leader = sender
 		takeAttempts := func() []attempt {
 			attempts, _, _ := takeBatch(sender.queue)

@@ -1,10 +1,6 @@
 package rpc
 
-import (
-	"time"
-
-	"github.com/dorellpay/onelog/internal/wakeup"
-)
+import "time"
 
 // The batching policy of request streams, in both directions. A message
 // costs as much CPU as several requests, so messages must be shared under load.
@@ -29,16 +25,15 @@ const ClusterIDHeader = "onelog-cluster-id"
 // BatchTrigger tells a stream's sender when to send what is queued. The mutex
 // of the queue must be held for Update and Reset.
 type BatchTrigger struct {
-	// Ready receives a value when the sender should take the queue.
-	Ready chan struct{}
+	wakeSender func()
 
 	timer             *time.Timer
 	isArmed, hasFired bool
 }
 
-// NewBatchTrigger returns a trigger for an empty queue.
-func NewBatchTrigger() *BatchTrigger {
-	return &BatchTrigger{Ready: make(chan struct{}, 1)}
+// NewBatchTrigger returns a trigger for an empty queue. wakeSender must not block.
+func NewBatchTrigger(wakeSender func()) *BatchTrigger {
+	return &BatchTrigger{wakeSender: wakeSender}
 }
 
 // Update applies the policy after a change of the queue's length or of the
@@ -61,7 +56,7 @@ func (t *BatchTrigger) Update(queuedCount, pendingCount int) (mustFire bool) {
 
 // Fire wakes the sender now.
 func (t *BatchTrigger) Fire() {
-	wakeup.Signal(t.Ready)
+	t.wakeSender()
 }
 
 // Reset records that the sender has taken the queue.

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -85,15 +84,11 @@ func DecodeFrameHeader(header []byte) (size int, isFinal bool) {
 	return int(value &^ FinalFrameFlag), value&FinalFrameFlag != 0
 }
 
-// framedStream is the client's end of the framed protocol.
-type framedStream struct {
-	connection net.Conn
-	reader     *bufio.Reader
-	onProgress func()
-}
+// FramedStream is the client's end of the framed protocol. It implements RequestStream.
+type FramedStream struct{ connection net.Conn }
 
 // OpenFramedStream connects to a node. The stream ends with ctx.
-func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID uint64) (RequestStream, error) {
+func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID uint64) (*FramedStream, error) {
 	connection, err := d.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
@@ -110,50 +105,85 @@ func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID 
 		connection = tls.Client(connection, config)
 	}
 	_, err = connection.Write(Preamble{clusterID, d.Caller, d.Class}.encodePreamble())
-	return &framedStream{connection: connection, reader: bufio.NewReader(connection), onProgress: d.OnProgress}, err
+	return &FramedStream{connection}, err
 }
 
-func (s *framedStream) SendFrame(frame []byte) error {
+// GetConnection returns the connection, from which Recv has read only whole frames.
+func (s *FramedStream) GetConnection() net.Conn { return s.connection }
+
+// SendFrame implements RequestStream.
+func (s *FramedStream) SendFrame(frame []byte) error {
 	_, err := s.connection.Write(SealFrame(frame, 0))
 	return err
 }
 
-func (s *framedStream) CloseSend() error {
+// CloseSend implements RequestStream.
+func (s *FramedStream) CloseSend() error {
 	_, err := s.connection.Write(SealFrame(make([]byte, FrameHeaderSize), FinalFrameFlag))
 	return err
 }
 
-func (s *framedStream) Recv() (*onelogv1.ResponseBatch, error) {
-	header, err := s.reader.Peek(FrameHeaderSize)
-	if errors.Is(err, io.EOF) {
-		// Only a final frame says that every request has been answered.
-		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
-		return nil, err
-	}
-	size, isFinal := DecodeFrameHeader(header)
-	if size > MaxMessageSize {
-		return nil, fmt.Errorf("frame of %d bytes, the limit is %d", size, MaxMessageSize)
-	}
-	frame := make([]byte, FrameHeaderSize+size)
-	for remaining := frame; len(remaining) > 0; {
-		count, err := io.ReadAtLeast(s.reader, remaining, 1)
-		if errors.Is(err, io.EOF) {
-			return nil, io.ErrUnexpectedEOF
-		} else if err != nil {
-			return nil, err
+// Recv implements RequestStream.
+func (s *FramedStream) Recv() (*onelogv1.ResponseBatch, error) {
+	var decoder FrameDecoder
+	batch := new(onelogv1.ResponseBatch)
+	for input := make([]byte, FrameHeaderSize); ; input = make([]byte, cap(decoder.message)) {
+		_, err := io.ReadFull(s.connection, input)
+		if err != nil {
+			return nil, decoder.ConvertError(err)
 		}
-		if remaining = remaining[count:]; len(remaining) > 0 && s.onProgress != nil {
-			s.onProgress()
+		_, isComplete, err := decoder.DecodeBatch(input, batch)
+		if isComplete || err != nil {
+			return batch, err
 		}
 	}
-	switch message := frame[FrameHeaderSize:]; {
-	case isFinal && size == 0:
-		return nil, io.EOF
-	case isFinal:
-		return nil, errors.New(string(message))
+}
+
+// FrameDecoder decodes a node's frames from input of any size.
+type FrameDecoder struct {
+	// message is nil, or the received part of a message, with the capacity of its size.
+	message []byte
+	isFinal bool
+	// hasEnded is set after the final frame.
+	hasEnded bool
+}
+
+// DecodeBatch consumes input up to the end of one frame, but no incomplete header. It decodes a complete frame into
+// batch, which must be empty. A final frame is returned as its error text, or as io.EOF.
+func (d *FrameDecoder) DecodeBatch(input []byte, batch *onelogv1.ResponseBatch) (consumedSize int, isComplete bool, err error) {
+	if d.message == nil {
+		if len(input) < FrameHeaderSize {
+			return 0, false, nil
+		}
+		size, isFinal := DecodeFrameHeader(input)
+		if size > MaxMessageSize {
+			return 0, false, fmt.Errorf("frame of %d bytes, the limit is %d", size, MaxMessageSize)
+		}
+		d.message, d.isFinal, consumedSize = make([]byte, 0, size), isFinal, FrameHeaderSize
+	}
+	size := min(len(input)-consumedSize, cap(d.message)-len(d.message))
+	message := append(d.message, input[consumedSize:consumedSize+size]...)
+	consumedSize += size
+	if len(message) < cap(message) {
+		d.message = message
+		return consumedSize, false, nil
+	}
+	d.message, d.hasEnded = nil, d.isFinal
+	switch {
+	case !d.isFinal:
+		err = batch.UnmarshalVTUnsafe(message)
+	case len(message) == 0:
+		err = io.EOF
 	default:
-		batch := new(onelogv1.ResponseBatch)
-		return batch, batch.UnmarshalVTUnsafe(message)
+		err = errors.New(string(message))
 	}
+	return consumedSize, true, err
+}
+
+// ConvertError returns why the input has ended. Only a final frame says that every request has been answered.
+func (d *FrameDecoder) ConvertError(cause error) error {
+	if errors.Is(cause, io.EOF) && !d.hasEnded {
+		return io.ErrUnexpectedEOF
+	}
+	return cause
 }

@@ -47,8 +47,6 @@ type Dialer struct {
 	Caller Process
 	// Class is that of the requests on a framed stream. Any other than request.ClassClient needs a Caller.
 	Class request.Class
-	// OnProgress, if set, runs within Recv of a framed stream whenever a part of a frame has arrived.
-	OnProgress func()
 }
 
 // Dial returns a new connection to address, which connects on first use and

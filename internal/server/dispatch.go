@@ -98,6 +98,7 @@ func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, pr
 	}
 	_ = secured.SetDeadline(time.Time{})
 	charged := secured.LocalAddr().(connectionAddress).connection.selectAccounts(principal, preamble.Caller, preamble.Class)
+	charged.loop = loop
 	framed := s.newFramedConnection(socket, charged, principal)
 	framed.caller.getInputLag = socket.GetInputLag
 	socket.Start(framed)

@@ -74,7 +74,7 @@ func (e *exchange) prepareLocalCall(now time.Duration) node.Call {
 	e.isLocal = true
 	call := node.Call{
 		Shard: e.shard, Class: e.batch.connection.class, Request: e.message, Sink: e, Account: e.account, ReservedSize: e.size,
-		Context: e.batch.ctx, ClientLoad: e.batch.clientLoad,
+		Context: e.batch.ctx, ClientLoad: e.batch.clientLoad, Origin: e.batch.connection.loop,
 	}
 	if deadline := e.getDeadline(); deadline != 0 {
 		call.TimeoutMs = request.ConvertTimeout(deadline - now)
@@ -168,7 +168,10 @@ func (e *exchange) repeatAttempt() {
 		return
 	}
 	e.updateCallAge(e.message, now)
-	s.config.Node.Submit([]node.Call{e.prepareLocalCall(now)})
+	call := e.prepareLocalCall(now)
+	// Any goroutine can handle a reply.
+	call.Origin = nil
+	s.config.Node.Submit([]node.Call{call})
 }
 
 func (e *exchange) startForwarding() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/budget"
+	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -33,6 +34,8 @@ type connection struct {
 	// isFromNode is set for a stream of forwarded requests, or of calls, whose class is not request.ClassClient.
 	isFromNode bool
 	class      request.Class
+	// loop is nil unless the connection has the framed protocol.
+	loop *eventloop.Loop
 	// hasReadLog and hasRetainedLog are set after the first ReadLogTail and the first RetainLog.
 	hasReadLog, hasRetainedLog atomic.Bool
 	// isLogged is set by the first HTTP request.

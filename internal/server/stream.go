@@ -12,6 +12,7 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -25,7 +26,8 @@ const (
 // Stream sends responses, while a second goroutine receives requests.
 func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	s, ctx := k.server, stream.Context()
-	trigger := rpc.NewBatchTrigger()
+	ready := make(chan struct{}, 1)
+	trigger := rpc.NewBatchTrigger(func() { wakeup.Signal(ready) })
 	queue := newResponseQueue(getConnection(ctx).selectAccounts(getPrincipal(ctx), getCallerProcess(ctx), request.ClassClient), trigger)
 	receiver := newStreamReceiver(s.newMessageReceiver(ctx, queue.requestPong), queue, getPrincipal(ctx))
 	if err := s.checkCallClusterID(ctx); err != nil {
@@ -42,7 +44,7 @@ func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	})
 	sender := newMessageSender(stream, queue.connection)
 	// A status would queue behind an unread message, which must stay charged.
-	return cmp.Or(s.sendBatches(sender, queue, trigger.Ready, failures), sender.waitUntilWritten())
+	return cmp.Or(s.sendBatches(sender, queue, ready, failures), sender.waitUntilWritten())
 }
 
 // sendBatches returns once the client has closed its side and has all responses.
