@@ -122,8 +122,9 @@ func (c *Client) executeOperation(ctx context.Context, operation Operation) (Rec
 	return records[0], nil
 }
 
-// Transact applies all operations or none, and returns one record for each. Their
-// keys must share a partition key. Later operations see earlier ones.
+// Transact applies all operations or none, and returns one record for each. Later operations see earlier ones.
+// The keys can be in any shards. Outside the partition key of the first operation, which also scopes
+// the idempotency key, an increment or append behaves as with OmitResult.
 func (c *Client) Transact(ctx context.Context, operations []Operation, options ...Option) ([]Record, error) {
 	message := &onelogv1.Request{}
 	failure := applyOptions(options, message, nil)

@@ -33,7 +33,7 @@ func Delete(key string, options ...Option) Operation {
 }
 
 // Increment returns an operation that adds delta to a counter. It takes WithMin,
-// WithMax, IfPresent and WithTTL.
+// WithMax, IfPresent, WithTTL and OmitResult.
 func Increment(key string, delta int64, options ...Option) Operation {
 	return Operation{kind: request.Increment, key: key, delta: delta, options: options}
 }
@@ -134,6 +134,15 @@ func setBound(name string, field **int64, bound *int64) *onelogv1.Error {
 
 func newConflictError[Value uint64 | int64 | string](name string, first, second Value) *onelogv1.Error {
 	return request.NewInvalidError("%s is given twice, as %v and as %v", name, first, second)
+}
+
+// OmitResult makes an increment or append return only its key, also in a ConditionError. The increment
+// then need not wait for the undecided transactions on its counter, which matters on a busy account.
+func OmitResult() Option {
+	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
+		operation.OmitsResults = true
+		return nil
+	}}
 }
 
 // WithMin fails an increment whose result would be below minimum.

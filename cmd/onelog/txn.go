@@ -16,8 +16,8 @@ func init() { rootCommand.AddCommand(newTransactionCommand()) }
 func newTransactionCommand() *cobra.Command {
 	d := newDataCommand(&cobra.Command{
 		Use:   "txn [JSON | FILE]",
-		Short: "Apply operations on one partition key atomically",
-		Long:  "Apply operations on one partition key atomically. The document is that of POST /v1/txn. Without an argument it is read from standard input.",
+		Short: "Apply operations on any keys atomically",
+		Long:  "Apply operations on any keys atomically. The document is that of POST /v1/txn. Without an argument it is read from standard input.",
 		Example: `  onelog txn --idempotency-key payment-19 '{"operations": [
     {"increment": {"key": "{acct:7}/balance", "delta": -25, "min": 0}},
     {"put": {"key": "{acct:7}/hold/19", "value": "25", "if_absent": true}}]}'`,
@@ -50,6 +50,10 @@ func runTransaction(d *dataCommand, arguments []string) (err error) {
 	var text strings.Builder
 	for index, result := range response.Results {
 		key := operations[index].Key
+		if request.OmitsResult(operations, index) {
+			fmt.Fprintln(&text, formatField(key))
+			continue
+		}
 		if operations[index].Type == request.Append {
 			key = result.Key
 		}

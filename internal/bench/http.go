@@ -165,7 +165,10 @@ func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []b
 }
 
 func decodeRecord(record jsonapi.Record) *onelogv1.Result {
-	result := &onelogv1.Result{Version: record.Version, Key: record.KeyBase64, Value: record.ValueBase64}
+	result := &onelogv1.Result{Key: record.KeyBase64, Value: record.ValueBase64}
+	if record.Version != nil {
+		result.Version = *record.Version
+	}
 	if expiry, err := time.Parse(time.RFC3339Nano, record.ExpiresAt); err == nil {
 		result.ExpiresAtMs = uint64(expiry.UnixMilli())
 	}

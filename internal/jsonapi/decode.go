@@ -195,6 +195,7 @@ func convertParameters(operationType onelogv1.OperationType, parameters *jsonv1.
 		Delta:           parameters.GetDelta(),
 		Min:             parameters.Min,
 		Max:             parameters.Max,
+		OmitsResults:    parameters.OmitResult,
 	}
 	if operationType == request.Append {
 		operation.Key = prefix

@@ -17,8 +17,9 @@ type Record struct {
 	KeyBase64   []byte  `json:"key_base64,omitempty"`
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
-	Version     uint64  `json:"version,string"`
-	ExpiresAt   string  `json:"expires_at,omitempty"`
+	// Version is nil for an operation that omits its result.
+	Version   *uint64 `json:"version,string,omitempty"`
+	ExpiresAt string  `json:"expires_at,omitempty"`
 	// IsErased marks a stored result whose partition was erased since.
 	IsErased bool `json:"erased,omitempty"`
 }
@@ -78,7 +79,7 @@ func FormatExpiry(result *onelogv1.Result) string {
 }
 
 func newRecord(result *onelogv1.Result, hasValue bool) Record {
-	record := Record{Version: result.Version, ExpiresAt: FormatExpiry(result), IsErased: result.IsErased}
+	record := Record{Version: &result.Version, ExpiresAt: FormatExpiry(result), IsErased: result.IsErased}
 	if len(result.Key) > 0 {
 		record.Key, record.KeyBase64 = encodeBytes(result.Key)
 	}
@@ -90,6 +91,9 @@ func newRecord(result *onelogv1.Result, hasValue bool) Record {
 
 // NewResult converts the result of an applied operation.
 func NewResult(operation *onelogv1.Operation, result *onelogv1.Result) Record {
+	if operation.OmitsResults {
+		return Record{}
+	}
 	record := newRecord(result, operation.Type == request.Get)
 	if operation.Type == request.Increment && !result.IsErased {
 		record.Value = new(strconv.FormatInt(result.Counter, 10))
@@ -101,7 +105,9 @@ func NewResult(operation *onelogv1.Operation, result *onelogv1.Result) Record {
 func NewTransaction(message *onelogv1.Request, response *onelogv1.Response) Transaction {
 	results := make([]Record, len(response.Results))
 	for index, result := range response.Results {
-		results[index] = NewResult(message.Operations[index], result)
+		if !request.OmitsResult(message.Operations, index) {
+			results[index] = NewResult(message.Operations[index], result)
+		}
 	}
 	return Transaction{Results: results}
 }
@@ -155,6 +161,13 @@ func NewError(message *onelogv1.Request, response *onelogv1.Response) Error {
 	record := newRecord(result, request.RevealsValue(operation))
 	var reason string
 	switch {
+	case request.OmitsResult(message.Operations, int(response.FailedIndex)):
+		record, reason = Record{}, fmt.Sprintf("the counter plus delta %d is outside the bounds", operation.Delta)
+		if operation.Condition != onelogv1.Condition_CONDITION_NONE && operation.Min == nil && operation.Max == nil {
+			reason = "the key is absent"
+		} else if operation.Condition != onelogv1.Condition_CONDITION_NONE {
+			reason = "the key is absent, or " + reason
+		}
 	case result.IsErased:
 		reason = "the condition failed, and the partition was erased since"
 	case operation.Type == request.Increment && (result.Version != 0 || operation.Condition == onelogv1.Condition_CONDITION_NONE):

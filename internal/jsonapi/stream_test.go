@@ -12,9 +12,9 @@ import (
 func TestWriteJSON_EqualsMarshal(t *testing.T) {
 	records := []Record{
 		{},
-		{Version: 1, Value: new("")},
-		{Version: 2, Key: new("[key]"), Value: new(strings.Repeat("\x00\"€😀<\u2028", textPieceSize)), ExpiresAt: "2030-01-01T00:00:00Z"},
-		{Version: 3, KeyBase64: []byte{0xFF}, ValueBase64: []byte(strings.Repeat("\xFF", 3*textPieceSize+1))},
+		{Version: new(uint64(1)), Value: new("")},
+		{Version: new(uint64(2)), Key: new("[key]"), Value: new(strings.Repeat("\x00\"€😀<\u2028", textPieceSize)), ExpiresAt: "2030-01-01T00:00:00Z"},
+		{Version: new(uint64(3)), KeyBase64: []byte{0xFF}, ValueBase64: []byte(strings.Repeat("\xFF", 3*textPieceSize+1))},
 	}
 	replies := []Reply{NotFound, Transaction{Results: records}, Page{Records: []Record{}}, Page{Records: records, More: true, NextStartAfter: new("[")}}
 	for _, record := range records {

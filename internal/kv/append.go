@@ -21,15 +21,16 @@ func appendDigits(prefix []byte, version uint64) []byte {
 //
 // Invariant: the digits of an append are its record's version. So they grow wherever the shard's version counter
 // does, and no two appends share a key. A caller can still have put that key, so an append skips each version whose
-// key may have a record, or is named by its own request.
+// key may have a record, is locked, or is named by its own request.
 func (e *Evaluator) assignAppendVersions(task *Task, scratch *Scratch) bool {
 	isComplete, version := true, e.lastVersion
 	scratch.appendVersions = scratch.appendVersions[:0]
 	for index, operation := range task.Request.Operations {
-		switch operation.Type {
-		case request.Put, request.PutWithOnExpiry, request.Increment:
+		switch {
+		case task.lookups[index].isRemote:
+		case request.IsPut(operation), operation.Type == request.Increment:
 			version++
-		case request.Append:
+		case operation.Type == request.Append:
 			var isKnown bool
 			version, isKnown = e.findAbsentKey(task, index, max(version+1, e.minAppendVersion), scratch)
 			isComplete = isComplete && isKnown
@@ -50,7 +51,7 @@ func (e *Evaluator) findAbsentKey(task *Task, index int, minVersion uint64, scra
 		_, isProposed := e.overlay[string(scratch.key)]
 		_, isUnflushed := e.state.findUnflushed(scratch.key)
 		isNamed := slices.ContainsFunc(task.Request.Operations, func(other *onelogv1.Operation) bool { return bytes.Equal(other.Key, userKey) })
-		if isProposed || isUnflushed || isNamed {
+		if isProposed || isUnflushed || isNamed || e.locks.ContainsKey(userKey) {
 			continue
 		}
 		if scratch.MayContain != nil && !scratch.MayContain(scratch.key) {

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -29,7 +31,8 @@ const (
 
 	// tagRequest begins the effects of a request with its RequestSummary, and changes no state.
 	tagRequest byte = 6
-	// tagIntent adds an Intent, and tagResolution removes one. The records of a committed intent follow its resolution.
+	// These four have an attempt ID. tagIntent adds an Intent with its ID, and tagResolution removes one.
+	// The records of a committed intent follow its resolution.
 	tagIntent     byte = 7
 	tagResolution byte = 8
 	// tagDecision adds a Decision, and tagNoDecision removes one.
@@ -55,14 +58,15 @@ type effect struct {
 	clientID, sequence, firstUnanswered, expiresAt uint64
 	response                                       []byte
 
-	fence       *nodev1.ImportFence
+	fence *nodev1.ImportFence
+	// lastVersion is also the ID of an intent.
 	lastVersion uint64
 
 	graceBound *nodev1.GraceBound
 
-	// message is an encoded RequestSummary, Intent or Decision, and id names one of the latter two.
-	message []byte
-	id      uint64
+	// message is an encoded RequestSummary, Intent or Decision.
+	message   []byte
+	attemptID uint64
 }
 
 func appendEntryHeader(entry []byte, time *shardtime.Time, setsLag bool) []byte {
@@ -96,4 +100,29 @@ func appendFenceEffect(entry []byte, fence *nodev1.ImportFence, lastVersion uint
 
 func appendGraceEffect(entry []byte, bound *nodev1.GraceBound) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(append(entry, tagGrace), bound.GraceMs), bound.RetentionEndMs)
+}
+
+func appendAttemptEffect(entry []byte, tag byte, attemptID uint64) []byte {
+	return binary.LittleEndian.AppendUint64(append(entry, tag), attemptID)
+}
+
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// appendMessage appends the size of message and its encoding.
+func appendMessage(buffer []byte, message encodable) []byte {
+	size := message.SizeVT()
+	return appendEncoding(binary.AppendUvarint(buffer, uint64(size)), message, size)
+}
+
+func appendEncoding(buffer []byte, message encodable, size int) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := message.MarshalToSizedBufferVT(buffer[start:])
+	if err != nil {
+		panic(fmt.Sprintf("encode %T of %d bytes: %v", message, size, err))
+	}
+	return buffer
 }

@@ -106,14 +106,18 @@ func (r *entryReader) readEffect(next *effect) bool {
 		next.fence, next.lastVersion = nil, 0
 	case tagGrace:
 		next.graceBound = &nodev1.GraceBound{GraceMs: r.decoder.ReadUvarint(), RetentionEndMs: r.decoder.ReadUvarint()}
-	case tagRequest, tagIntent, tagDecision:
+	case tagIntent:
+		next.attemptID, next.lastVersion, next.message = r.decoder.ReadUint64(), r.decoder.ReadUvarint(), r.decoder.ReadBytes()
+	case tagDecision:
+		next.attemptID, next.message = r.decoder.ReadUint64(), r.decoder.ReadBytes()
+	case tagRequest:
 		next.message = r.decoder.ReadBytes()
 	case tagSuspension:
 		next.message = r.decoder.ReadBytes()
 	case tagErasure, tagNoErasure:
 		next.key = r.decoder.ReadBytes()
 	case tagResolution, tagNoDecision:
-		next.id = r.decoder.ReadUint64()
+		next.attemptID = r.decoder.ReadUint64()
 	default:
 		r.decoder.Fail()
 	}

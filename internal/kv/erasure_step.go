@@ -44,14 +44,9 @@ func (e *Evaluator) findErasure() bool {
 }
 
 func (s *State) hasIntentIn(partitionKey []byte) bool {
-	for _, intent := range s.transactions.intents {
-		if slices.ContainsFunc(intent.Writes, func(write *nodev1.Intent_Write) bool {
-			return bytes.Equal(keyspace.GetPartitionKey(write.Key), partitionKey)
-		}) {
-			return true
-		}
-	}
-	return false
+	return s.HasIntentWith(func(write *nodev1.Intent_Write) bool {
+		return bytes.Equal(keyspace.GetPartitionKey(write.Key), partitionKey)
+	})
 }
 
 // newErasureSweep returns the next step. Any text can precede a partition key, so its data can be anywhere in its slot.

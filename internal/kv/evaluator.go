@@ -2,12 +2,12 @@ package kv
 
 import (
 	"fmt"
-	"slices"
 	"unsafe"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/txn/lock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -39,6 +39,7 @@ type Evaluator struct {
 	// The keys and values of both maps alias entries, which are append-only.
 	overlay        map[string]overlayRecord
 	pendingResults map[sessionKey][]byte
+	locks          lock.Table
 
 	// entry is the open entry, or nil.
 	entry   []byte
@@ -74,7 +75,7 @@ type Evaluator struct {
 
 // NewEvaluator starts a term. state must have applied every earlier entry.
 func NewEvaluator(state *State, host Host) *Evaluator {
-	return &Evaluator{
+	e := &Evaluator{
 		state:          state,
 		overlay:        map[string]overlayRecord{},
 		pendingResults: map[sessionKey][]byte{},
@@ -89,6 +90,8 @@ func NewEvaluator(state *State, host Host) *Evaluator {
 		graceBounds:    state.graceBounds,
 		overflowExpiry: state.sessions.getOverflowExpiry(),
 	}
+	e.inheritIntents()
+	return e
 }
 
 // OpenEntry opens an entry at cluster time now, unless one is open.
@@ -125,12 +128,21 @@ func (e *Evaluator) RetireEntry(entry []byte) {
 			delete(e.overlay, key)
 		}
 	}
+	e.locks.RetireEntry(e.retiredCount)
 	e.retiredCount++
 }
 
 // EvaluateRequest adds a request's effects to the open entry and returns its
-// response. It returns nil, and adds no effect of the request, if Task.FetchRecords must run first.
+// response. It returns nil, and adds no effect of the request, if it meets an obstacle: see Task.TakeObstacle.
 func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *onelogv1.Response {
+	if step := task.Request.Step; step != nil {
+		if !task.acquiresLocks() {
+			return e.evaluateOutcome(task, now, scratch)
+		} else if refusal := e.checkPart(step); refusal != nil {
+			e.OpenEntry(now)
+			return refusal
+		}
+	}
 	if !e.state.resolveRecords(task, e.overlay, &e.time, now, scratch) {
 		return nil
 	}
@@ -140,6 +152,11 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 		}
 	}
 	if task.hasAppend && !e.assignAppendVersions(task, scratch) {
+		return nil
+	}
+	// A repeat must not wait, and a task that waits should open no entry. Only the entry's time tells whether it is a repeat.
+	task.isAdmitted = !e.needsAdmission(task)
+	if !task.isAdmitted && !e.mayHaveResult(task, scratch) && !e.admitTask(task, task, now, scratch) {
 		return nil
 	}
 	e.beginExecution(task, now, scratch)
@@ -164,7 +181,11 @@ func (e *Evaluator) beginExecution(task *Task, now uint64, scratch *Scratch) {
 	clearRewoundRecords(&e.time, task, scratch.records)
 }
 
+// executeRequest returns nil, without an effect, if the task meets an obstacle.
 func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Response {
+	if !task.isAdmitted && !e.admitTask(task, task, e.requestTime.now, scratch) {
+		return nil
+	}
 	switch first := task.Request.Operations[0]; {
 	case first.Imported != nil:
 		return e.executeImport(task, scratch)
@@ -173,7 +194,20 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 	case first.Type == request.Resume:
 		return e.executeResume(first.ImportId)
 	}
-	response := executeOperations(task.Request.Operations, e.requestTime, e.lastVersion, scratch)
+	response := executeOperations(task, e.requestTime, e.lastVersion, scratch)
+	if task.acquiresLocks() {
+		e.holdPart(task, response, scratch)
+		return response
+	}
+	if task.Transaction != nil && task.isWrite && response.Outcome == request.Applied {
+		e.logDecision(task)
+	}
+	e.logWrites(task, scratch)
+	return response
+}
+
+// logWrites logs scratch.writes.
+func (e *Evaluator) logWrites(task *Task, scratch *Scratch) {
 	for _, change := range scratch.writes {
 		e.lastVersion = max(e.lastVersion, change.record.Version)
 		e.lastExpiry = max(e.lastExpiry, change.record.ExpiresAt)
@@ -195,7 +229,6 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 			e.startTimer(task, operation.Key, change.record, scratch)
 		}
 	}
-	return response
 }
 
 // addRecord logs scratch.record under the key of task.lookups[index].
@@ -222,8 +255,10 @@ func (e *Evaluator) evaluateInSession(task *Task, scratch *Scratch) *onelogv1.Re
 		return response
 	}
 	response := e.executeRequest(task, scratch)
-	scratch.response = appendResponse(scratch.response[:0], response)
-	e.storeSessionResponse(task, scratch)
+	if response != nil {
+		scratch.response = appendResponse(scratch.response[:0], response)
+		e.storeSessionResponse(task, scratch)
+	}
 	return response
 }
 
@@ -245,12 +280,7 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 }
 
 func appendResponse(buffer []byte, response *onelogv1.Response) []byte {
-	start, size := len(buffer), response.SizeVT()
-	buffer = slices.Grow(buffer, size)[:start+size]
-	if _, err := response.MarshalToSizedBufferVT(buffer[start:]); err != nil {
-		panic(fmt.Sprintf("encode response of %d bytes: %v", size, err))
-	}
-	return buffer
+	return appendEncoding(buffer, response, response.SizeVT())
 }
 
 func decodeResponse(encoded []byte) *onelogv1.Response {

@@ -62,9 +62,11 @@ func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 	return response
 }
 
-// executeOperations runs operations on scratch.records at time. It leaves the changes in
+// executeOperations runs the operations of task on scratch.records at time. It leaves the changes in
 // scratch.writes, with versions from lastVersion+1 on. Unless the outcome is applied, there are none.
-func executeOperations(operations []*onelogv1.Operation, time requestTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
+// The results of the operations in other shards come from their votes.
+func executeOperations(task *Task, time requestTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
+	operations := task.Request.Operations
 	scratch.writes = scratch.writes[:0]
 	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
 	resultBytes := 0
@@ -80,9 +82,15 @@ func executeOperations(operations []*onelogv1.Operation, time requestTime, lastV
 			current = keyspace.Record{}
 		}
 
-		result := response.Results[index]
-		next, failure := executeOperation(operation, current, time, result)
-		if operation.Type == request.Append {
+		var next keyspace.Record
+		var failure *onelogv1.Response
+		result, usage := response.Results[index], &task.lookups[index]
+		if usage.isRemote {
+			failure = task.copyVote(index, result)
+		} else {
+			next, failure = executeOperation(operation, current, time, result)
+		}
+		if operation.Type == request.Append && !usage.isRemote {
 			lastVersion = scratch.appendVersions[index] - 1
 			result.Key = appendDigits(slices.Clip(operation.Key), lastVersion+1)
 		}
@@ -95,20 +103,33 @@ func executeOperations(operations []*onelogv1.Operation, time requestTime, lastV
 			if isUncommitted && current.Version != 0 && len(failure.Results) > 0 {
 				failure.Results[0].Version = request.UnassignedVersion
 			}
+			if usage.omitsResult && len(failure.Results) > 0 {
+				*failure.Results[0] = onelogv1.Result{}
+			}
 			scratch.writes = scratch.writes[:0]
 			failure.FailedIndex = uint32(index)
 			return failure
 		}
 		switch {
-		case request.IsReadOperation(operation):
+		case request.IsReadOperation(operation) || usage.isRemote:
 			continue
 		case operation.Type != onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			lastVersion++
 			next.Version, result.Version = lastVersion, lastVersion
 		}
+		if usage.omitsResult {
+			*result = onelogv1.Result{}
+		}
 		scratch.writes = append(scratch.writes, write{operationIndex: index, record: next})
 	}
 	return response
+}
+
+// copyVote sets the result of an operation in another shard, or returns the response that ends the request.
+func (t *Task) copyVote(index int, result *onelogv1.Result) *onelogv1.Response {
+	voted, failure := t.Transaction.GetVote(index)
+	result.Version, result.Value, result.ExpiresAtMs = voted.GetVersion(), voted.GetValue(), voted.GetExpiresAtMs()
+	return failure
 }
 
 // executeOperation returns the key's next record without its version, or the

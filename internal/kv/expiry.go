@@ -121,17 +121,17 @@ func (w *expiryWork) fetchRecords(reader RecordReader, keyBuffer []byte) error {
 }
 
 // ExpireRecords adds the expiry of the task's due records to the open entry. It returns false if
-// Task.FetchRecords must run for some of them.
+// some of them meet an obstacle: see Task.TakeObstacle.
 func (e *Evaluator) ExpireRecords(task *Task, now uint64, scratch *Scratch) bool {
 	if task.IsSweep() && task.expiries.sweep.erasure != nil {
 		e.logErasureStep(task.expiries.sweep.erasure, now, scratch)
 	} else if task.HasDueRecords() {
-		task.expiries.pending = slices.DeleteFunc(task.expiries.pending, func(pending *expiryTask) bool { return e.expireRecord(pending, now, scratch) })
+		task.expiries.pending = slices.DeleteFunc(task.expiries.pending, func(pending *expiryTask) bool { return e.expireRecord(pending, task, now, scratch) })
 	}
 	return !task.HasDueRecords()
 }
 
-func (e *Evaluator) expireRecord(task *expiryTask, now uint64, scratch *Scratch) (isDone bool) {
+func (e *Evaluator) expireRecord(task *expiryTask, owner *Task, now uint64, scratch *Scratch) (isDone bool) {
 	if !e.state.resolveRecords(&task.Task, e.overlay, &e.time, now, scratch) {
 		return false
 	}
@@ -144,10 +144,16 @@ func (e *Evaluator) expireRecord(task *expiryTask, now uint64, scratch *Scratch)
 		if task.version != current.Version {
 			task.version = current.Version
 			task.setOperations(key, request.DecodeOnExpiry(decodeExtension(current).OnExpiry))
-			return e.expireRecord(task, now, scratch)
+			return e.expireRecord(task, owner, now, scratch)
 		}
 		if task.hasAppend && !e.assignAppendVersions(&task.Task, scratch) {
 			return false
+		}
+		if !e.admitTask(&task.Task, owner, now, scratch) {
+			if owner.IsSweep() {
+				e.postponeTimer(task.timerKey, owner.expiries.sweep, now, scratch)
+			}
+			return owner.IsSweep()
 		}
 		e.beginExecution(&task.Task, now, scratch)
 		isBlocked = e.executeRequest(&task.Task, scratch).Outcome != request.Applied
@@ -161,7 +167,11 @@ func (e *Evaluator) expireRecord(task *expiryTask, now uint64, scratch *Scratch)
 		e.timers.blockedKey = nil
 	}
 	if task.timerKey != nil {
-		e.endTimer(task.timerKey, isBlocked, now, scratch)
+		var retryIntervalMs uint64
+		if isBlocked {
+			retryIntervalMs = expiryRetryIntervalMs
+		}
+		e.endTimer(task.timerKey, retryIntervalMs, now, scratch)
 	}
 	return true
 }

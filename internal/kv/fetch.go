@@ -7,6 +7,8 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
+	"github.com/dorellpay/onelog/internal/txn/lock"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // RecordReader reads encoded records from the engine.
@@ -21,7 +23,9 @@ type RecordReader interface {
 // keyBuffer is scratch space. It pauses when the records grow large, because
 // the next evaluation may need no more.
 func (t *Task) FetchRecords(reader RecordReader, keyBuffer []byte) error {
-	if t.expiries != nil {
+	if t.commit != nil {
+		return t.commit.FetchRecords(reader, keyBuffer)
+	} else if t.expiries != nil {
 		err := t.expiries.fetchRecords(reader, keyBuffer)
 		if err != nil {
 			return err
@@ -76,6 +80,12 @@ type Scratch struct {
 	writes       []write
 	// appendVersions is parallel to the operations of a request with an append, and valid for its appends.
 	appendVersions []uint64
+	// claims and claimIndexes are set by listClaims.
+	claims       []lock.Claim
+	claimIndexes []int
+	// intent is the one that is being logged. intentWrites backs its writes.
+	intent       nodev1.Intent
+	intentWrites []*nodev1.Intent_Write
 }
 
 // findFlushed returns the record of scratch.key, which no memtable has, for task.lookups[index].

@@ -18,6 +18,9 @@ import (
 // maxDatingErrorMs is how far the clock that dates a call can be ahead of shard time. Each agrees with cluster time.
 const maxDatingErrorMs = 2 * clock.MaxDeviationMs
 
+// omitsResultsBit is free in the byte of a fingerprint that has the condition.
+const omitsResultsBit = 0x80
+
 // evaluateIdempotent keeps a fingerprint of the operations, and the response,
 // as the value of an expiring record.
 //
@@ -63,6 +66,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	} else {
 		response = e.executeRequest(task, scratch)
 		storedResponse = response
+	}
+	if response == nil {
+		return nil
 	}
 	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs + maxDatingErrorMs
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs + maxDatingErrorMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
@@ -178,6 +184,9 @@ func computeFingerprint(operations []*onelogv1.Operation, scratch *Scratch) [fin
 func appendFingerprintInput(data []byte, operations []*onelogv1.Operation) []byte {
 	for _, operation := range operations {
 		data = append(data, byte(operation.Type), byte(operation.Condition))
+		if operation.OmitsResults {
+			data[len(data)-1] |= omitsResultsBit
+		}
 		for _, field := range [...][]byte{operation.Key, operation.Value, operation.ExpectedValue} {
 			data = wire.AppendBytes(data, field)
 		}

@@ -86,6 +86,9 @@ func (e *Evaluator) evaluateAtImportPosition(task *Task, scratch *Scratch) *onel
 	} else {
 		response = e.executeRequest(task, scratch)
 	}
+	if response == nil {
+		return nil
+	}
 	scratch.record = progress.appendEncoding(keyspace.AppendRecord(scratch.record[:0], next))
 	e.addRecord(task, progressIndex, scratch)
 	return response

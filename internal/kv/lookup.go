@@ -53,6 +53,10 @@ type lookup struct {
 	// isBlind is set if the result does not depend on the stored record, which is then not read.
 	isBlind bool
 	slot    uint16
+	// isRemote is set for an operation in another shard, which is also blind.
+	isRemote bool
+	// omitsResult is set for an increment or append that reveals nothing of its record.
+	omitsResult bool
 
 	status lookupStatus
 	// hasValue is false if trimRecord has removed the value.

@@ -44,7 +44,7 @@ func (t *Task) SetAccount(account *budget.Account, reservedSize int) {
 // keep alive, and releases what it has reserved.
 func (t *Task) ReleaseMemory() {
 	t.dropRecords()
-	t.expiries = nil
+	t.expiries, t.commit, t.Transaction = nil, nil, nil
 	if t.reservedSize != t.initialSize {
 		t.account.Release(request.GetResultCharge(int(t.reservedSize)) - request.GetResultCharge(int(t.initialSize)))
 	}
@@ -104,6 +104,9 @@ func (t *Task) estimateResults(records []keyspace.Record) int {
 		} else {
 			maxWrittenSize = max(maxWrittenSize, len(operation.Value))
 		}
+	}
+	if t.Transaction != nil {
+		valueBytes += t.Transaction.GetVoteBytes()
 	}
 	for _, stored := range records[len(operations):] {
 		valueBytes = max(valueBytes, len(stored.Value))

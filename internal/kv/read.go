@@ -36,6 +36,8 @@ const (
 	ReadNeedsStep
 	// ReadNeedsExpiry means that a record with on_expiry is due, or that the partition is being erased. The leader must finish that first.
 	ReadNeedsExpiry
+	// ReadNeedsOrder means that an intent may have committed. The leader must evaluate the read among the writes.
+	ReadNeedsOrder
 )
 
 // ReadRecords answers a request of gets and checks from the applied state.
@@ -53,7 +55,7 @@ func (s *State) ReadRecords(task *Task, now uint64, scratch *Scratch) (*onelogv1
 			return nil, ReadNeedsTime
 		}
 	}
-	return executeOperations(task.Request.Operations, requestTime{deadline: readTime}, 0, scratch), ReadDone
+	return executeOperations(task, requestTime{deadline: readTime}, 0, scratch), ReadDone
 }
 
 // GetScanBounds returns the engine keys [lower, upper) that a scan covers.

@@ -110,7 +110,7 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 			}
 			continue
 		case tagIntent, tagResolution, tagDecision, tagNoDecision:
-			if err := s.transactions.applyEffect(&next); err != nil {
+			if err := s.applyTransactionEffect(&next); err != nil {
 				return false, err
 			}
 			continue
@@ -168,8 +168,8 @@ func (s *State) Export() *nodev1.AppliedState {
 		Erasures:       s.erasures,
 		ErasureEndMs:   s.erasureEndMs,
 		Suspension:     s.suspension,
-		Intents:        listByID(s.transactions.intents),
-		Decisions:      listByID(s.transactions.decisions),
+		Intents:        s.ListIntents(),
+		Decisions:      s.ListDecisions(),
 
 		LastInheritedExpiryMs: s.lastInheritedExpiry,
 	}

@@ -3,20 +3,31 @@ package kv
 import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
+	"github.com/dorellpay/onelog/internal/txn/lock"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // Task is a validated request with the records that were fetched for it.
 type Task struct {
 	Request *onelogv1.Request
+	// Transaction is nil unless the request has operations in other shards.
+	Transaction *txn.Transaction
 	resultMemory
 	// slot is that of the scan, or of the first operation, which scopes the request's identity.
 	slot               uint16
 	isWrite, hasAppend bool
 	// isExpiry is set in an expiryTask.
 	isExpiry bool
-	// timerSlot is set if an operation has on_expiry.
+	// isAdmitted is set once no lock and no missing vote can stop the present evaluation.
+	isAdmitted bool
+	obstacle   Obstacle
+	// timerSlot is set if an operation has on_expiry, and in a commit.
 	timerSlot uint16
+	// waiter is nil until the task meets a lock.
+	waiter *lock.Waiter
+	// commit is nil until a commit step has found its intent.
+	commit *commitTask
 	// expiries is nil until the task finds a due record, or is a sweep.
 	expiries *expiryWork
 
@@ -34,6 +45,13 @@ func (t *Task) Initialize(shard, shardCount uint32, message *onelogv1.Request) {
 	if message.Scan != nil {
 		t.slot = getSlot(shard, message.Scan.Prefix)
 		return
+	}
+	if step := message.Step; step != nil {
+		t.isWrite = step.Type == request.Prepare || step.Type == request.Commit || step.Type == request.Abort
+		if len(message.Operations) == 0 {
+			t.timerSlot = keyspace.GetFirstSlot(shard, shardCount)
+			return
+		}
 	}
 	for _, operation := range message.Operations {
 		t.isWrite = t.isWrite || !request.IsReadOperation(operation)
@@ -59,7 +77,22 @@ func (t *Task) Initialize(shard, shardCount uint32, message *onelogv1.Request) {
 			slot = getSlot(shard, operation.Key)
 		}
 		t.lookups[index].initializeForOperation(operation, slot)
+		if operation.Type == request.Increment || operation.Type == request.Append {
+			t.lookups[index].omitsResult = t.isExpiry || message.Step != nil || request.OmitsResult(message.Operations, index)
+		}
+		if slot != t.slot && keyspace.GetShard(slot, shardCount) != shard {
+			t.addRemoteOperation(index, shardCount)
+		}
 	}
+}
+
+func (t *Task) addRemoteOperation(index int, shardCount uint32) {
+	if t.Transaction == nil {
+		t.Transaction = txn.New(t.Request, t.slot)
+	}
+	remote := &t.lookups[index]
+	remote.isRemote, remote.isBlind = true, true
+	t.Transaction.AddOperation(index, t.Request.Operations[index], remote.slot, shardCount)
 }
 
 // allocateLookups makes room for one lookup per operation, and puts others after them.
@@ -87,7 +120,7 @@ func (t *Task) IsWrite() bool { return t.isWrite }
 // GetConsistency returns the consistency that the request asks for.
 func (t *Task) GetConsistency() onelogv1.Consistency {
 	switch {
-	case t.isWrite:
+	case t.isWrite, t.Transaction != nil:
 		return onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
 	case t.Request.Scan != nil:
 		return t.Request.Scan.Consistency

@@ -19,6 +19,8 @@ const (
 	timerKeyOffset = keyspace.PrefixSize + 8
 	// expiryRetryIntervalMs separates the attempts of an on_expiry that fails.
 	expiryRetryIntervalMs = 5000
+	// lockedRetryIntervalMs separates those of one that meets a lock.
+	lockedRetryIntervalMs = 1000
 )
 
 // sweepState is the position of a leader in the shard's timers. A timer is a record that asks the leader to
@@ -40,6 +42,8 @@ type sweepRange struct {
 	now          uint64
 	// nextPosition is set by scanTimers.
 	nextPosition []byte
+	// lockedKeys are the due records whose expiry has met a lock.
+	lockedKeys [][]byte
 	// erasure is set if the sweep is a step of an erasure instead.
 	erasure *erasureStep
 }
@@ -66,8 +70,8 @@ func (e *Evaluator) logTimer(slot uint16, timeMs uint64, key []byte, scratch *Sc
 	e.logRecord(scratch)
 }
 
-// endTimer deletes a timer whose key was examined at now, and starts another if its record is blocked.
-func (e *Evaluator) endTimer(timerKey []byte, isBlocked bool, now uint64, scratch *Scratch) {
+// endTimer deletes a timer whose key was examined at now, and starts another unless retryIntervalMs is 0.
+func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs, now uint64, scratch *Scratch) {
 	if timeMs := getTimerTime(timerKey); timeMs > now {
 		// The time has fallen since the sweep began.
 		e.state.coverTimer(timeMs)
@@ -76,12 +80,22 @@ func (e *Evaluator) endTimer(timerKey []byte, isBlocked bool, now uint64, scratc
 	e.OpenEntry(now)
 	scratch.key, scratch.record = append(scratch.key[:0], timerKey...), scratch.record[:0]
 	e.logRecord(scratch)
-	if isBlocked {
+	if retryIntervalMs != 0 {
 		// The rounding merges the timers of one key.
-		retryTimeMs := (now/expiryRetryIntervalMs + 1) * expiryRetryIntervalMs
+		retryTimeMs := (now/retryIntervalMs + 1) * retryIntervalMs
 		e.logTimer(binary.BigEndian.Uint16(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
 	}
 }
+
+// postponeTimer lets a sweep pass a record whose expiry has met a lock.
+func (e *Evaluator) postponeTimer(timerKey []byte, sweep *sweepRange, now uint64, scratch *Scratch) {
+	sweep.lockedKeys = append(sweep.lockedKeys, timerKey[timerKeyOffset:])
+	e.endTimer(timerKey, lockedRetryIntervalMs, now, scratch)
+}
+
+// GetLockedKeys returns the due records that a sweep has passed because of locks. A read of one
+// waits for those locks and then runs its expiry, however busy its keys are.
+func (t *Task) GetLockedKeys() [][]byte { return t.expiries.sweep.lockedKeys }
 
 func (s *State) applyTimer(timerKey []byte) error {
 	if len(timerKey) <= timerKeyOffset {

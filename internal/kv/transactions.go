@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,65 +9,157 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// transactionTable holds a shard's unresolved intents and its decisions that are not yet forgotten.
+const (
+	// storedOverhead approximates the memory of an intent or decision beside its encoding.
+	storedOverhead = 64
+	// A shard begins no intent while its intents exceed transactionBudgetFactor times its budget for sessions, or
+	// maxTransactionBudget. The same holds for attempts and decisions.
+	transactionBudgetFactor = 4
+	maxTransactionBudget    = 4 << 20
+)
+
+// storedIntent is an Intent whose attempt ID, ID and time are not in encoded. Most replicas never decode it.
+type storedIntent struct {
+	id, preparedAtMs uint64
+	encoded          []byte
+}
+
+// transactionTable holds a shard's unresolved intents and its decisions that are not yet forgotten, by attempt ID.
 //
 // Invariants: its content depends only on the applied entries, so it is flushed, copied and checksummed with the
-// applied state. Its messages are immutable. An ID is added once, and removed only while it is present.
+// applied state. Its encodings are immutable. An ID is added once, and removed only while it is present.
 type transactionTable struct {
-	intents map[uint64]*nodev1.Intent
-	// decisions is indexed by attempt ID.
-	decisions map[uint64]*nodev1.Decision
+	intents map[uint64]storedIntent
+	// decisions are encoded without their attempt IDs.
+	decisions    map[uint64][]byte
+	decisionSize int
+	// decoded has those of intents that a read has examined. Its messages are immutable.
+	decoded map[uint64]*nodev1.Intent
 }
 
 func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
-	table := transactionTable{intents: map[uint64]*nodev1.Intent{}, decisions: map[uint64]*nodev1.Decision{}}
+	table := transactionTable{intents: map[uint64]storedIntent{}, decisions: map[uint64][]byte{}, decoded: map[uint64]*nodev1.Intent{}}
+	// Marshaling cannot fail.
 	for _, intent := range applied.Intents {
-		table.intents[intent.Id] = intent
+		encoded, _ := (&nodev1.Intent{HomeSlot: intent.HomeSlot, Writes: intent.Writes}).MarshalVT()
+		table.intents[intent.AttemptId] = storedIntent{intent.Id, intent.PreparedAtMs, encoded}
 	}
 	for _, decision := range applied.Decisions {
-		table.decisions[decision.AttemptId] = decision
+		encoded, _ := (&nodev1.Decision{HomeSlot: decision.HomeSlot, Parts: decision.Parts}).MarshalVT()
+		table.decisions[decision.AttemptId], table.decisionSize = encoded, table.decisionSize+storedOverhead+len(encoded)
 	}
 	return table
 }
 
-// applyEffect takes an effect with one of the four tags of transactions.
-func (t *transactionTable) applyEffect(next *effect) error {
+// applyTransactionEffect takes an effect with one of the four tags of transactions.
+func (s *State) applyTransactionEffect(next *effect) error {
+	t := &s.transactions
+	var wasPresent bool
+	var decision []byte
 	switch next.tag {
 	case tagIntent:
-		return addMessage(t.intents, &nodev1.Intent{}, (*nodev1.Intent).GetId, next.message)
+		_, wasPresent = t.intents[next.attemptID]
+		t.intents[next.attemptID] = storedIntent{next.lastVersion, s.time.Deadline, bytes.Clone(next.message)}
+		s.lastVersion = max(s.lastVersion, next.lastVersion)
 	case tagResolution:
-		return removeMessage(t.intents, next.id)
+		_, wasPresent = t.intents[next.attemptID]
+		delete(t.intents, next.attemptID)
+		delete(t.decoded, next.attemptID)
 	case tagDecision:
-		return addMessage(t.decisions, &nodev1.Decision{}, (*nodev1.Decision).GetAttemptId, next.message)
+		_, wasPresent = t.decisions[next.attemptID]
+		t.decisions[next.attemptID], t.decisionSize = bytes.Clone(next.message), t.decisionSize+storedOverhead+len(next.message)
 	default:
-		return removeMessage(t.decisions, next.id)
+		decision, wasPresent = t.decisions[next.attemptID]
+		t.decisionSize -= storedOverhead + len(decision)
+		delete(t.decisions, next.attemptID)
 	}
-}
-
-func addMessage[M interface{ UnmarshalVT([]byte) error }](messages map[uint64]M, message M, getID func(M) uint64, encoded []byte) error {
-	if err := message.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("decode %T: %w", message, err)
+	if isRemoval := next.tag == tagResolution || next.tag == tagNoDecision; wasPresent != isRemoval {
+		return fmt.Errorf("tag %d names attempt %016x, whose presence is %t, expected %t", next.tag, next.attemptID, wasPresent, isRemoval)
 	}
-	id := getID(message)
-	if _, exists := messages[id]; exists {
-		return fmt.Errorf("add %T %016x: the ID is already present", message, id)
-	}
-	messages[id] = message
 	return nil
 }
 
-func removeMessage[M any](messages map[uint64]M, id uint64) error {
-	if message, exists := messages[id]; !exists {
-		return fmt.Errorf("remove %T %016x: the ID is absent", message, id)
+// decodeStored panics on an error, because checksums cover every source of encoded.
+func decodeStored[M interface{ UnmarshalVTUnsafe([]byte) error }](message M, encoded []byte) M {
+	err := message.UnmarshalVTUnsafe(encoded)
+	if err != nil {
+		panic(fmt.Sprintf("decode %T of %d bytes: %v", message, len(encoded), err))
 	}
-	delete(messages, id)
-	return nil
+	return message
 }
 
-// listByID returns the messages in the same order on every replica.
-func listByID[M any](messages map[uint64]M) (list []M) {
-	for _, id := range slices.Sorted(maps.Keys(messages)) {
-		list = append(list, messages[id])
+func (i storedIntent) decodeIntent(attemptID uint64) *nodev1.Intent {
+	return decodeStored(&nodev1.Intent{Id: i.id, AttemptId: attemptID, PreparedAtMs: i.preparedAtMs}, i.encoded)
+}
+
+// ListIntents returns the intents in the same order on every replica.
+func (s *State) ListIntents() (intents []*nodev1.Intent) {
+	for _, attemptID := range slices.Sorted(maps.Keys(s.transactions.intents)) {
+		intents = append(intents, s.transactions.intents[attemptID].decodeIntent(attemptID))
 	}
-	return list
+	return intents
+}
+
+// ListDecisions returns the decisions in the same order on every replica.
+func (s *State) ListDecisions() (decisions []*nodev1.Decision) {
+	for _, attemptID := range slices.Sorted(maps.Keys(s.transactions.decisions)) {
+		decisions = append(decisions, decodeStored(&nodev1.Decision{AttemptId: attemptID}, s.transactions.decisions[attemptID]))
+	}
+	return decisions
+}
+
+// GetTransactionCounts returns the numbers of intents and decisions.
+func (s *State) GetTransactionCounts() (intentCount, decisionCount int) {
+	return len(s.transactions.intents), len(s.transactions.decisions)
+}
+
+// GetOldestIntent returns nil if there is no intent.
+func (s *State) GetOldestIntent() *nodev1.Intent {
+	var oldest storedIntent
+	var oldestAttemptID uint64
+	for attemptID, stored := range s.transactions.intents {
+		if oldest.id == 0 || stored.id < oldest.id {
+			oldest, oldestAttemptID = stored, attemptID
+		}
+	}
+	if oldest.id == 0 {
+		return nil
+	}
+	return oldest.decodeIntent(oldestAttemptID)
+}
+
+// HasIntentWith reports whether matches accepts a write of any intent.
+func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
+	t := &s.transactions
+	for attemptID, stored := range t.intents {
+		intent := t.decoded[attemptID]
+		if intent == nil {
+			intent = stored.decodeIntent(attemptID)
+			t.decoded[attemptID] = intent
+		}
+		if slices.ContainsFunc(intent.Writes, matches) {
+			return true
+		}
+	}
+	return false
+}
+
+// MeetsIntent reports whether an intent may have changed a record that a read or scan would return.
+func (s *State) MeetsIntent(task *Task) bool {
+	if len(s.transactions.intents) == 0 {
+		return false
+	}
+	covers := task.getKeyFilter()
+	return s.HasIntentWith(func(write *nodev1.Intent_Write) bool {
+		return write.Mode != nodev1.Intent_MODE_SHARED && covers(aliasString(write.Key))
+	})
+}
+
+func (e *Evaluator) getTransactionBudget() int {
+	return transactionBudgetFactor * min(e.host.GetSessionBudget(), maxTransactionBudget/transactionBudgetFactor)
+}
+
+// HasRoomForDecision reports whether the shard may begin an attempt of a write.
+func (e *Evaluator) HasRoomForDecision() bool {
+	return e.state.transactions.decisionSize <= e.getTransactionBudget()
 }

@@ -7,18 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-func encodeMessageEffect(t *testing.T, tag byte, message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	require.NoError(t, err)
-	return wire.AppendBytes([]byte{tag}, encoded)
-}
-
-func encodeIDEffect(tag byte, id uint64) []byte {
-	return binary.LittleEndian.AppendUint64([]byte{tag}, id)
+func encodeIntentEffect(attemptID, intentID uint64, intent *nodev1.Intent) []byte {
+	return appendMessage(binary.AppendUvarint(appendAttemptEffect(nil, tagIntent, attemptID), intentID), intent)
 }
 
 // applyEffects applies one entry, and returns the state that a restart after a flush would load.
@@ -30,28 +23,34 @@ func applyEffects(t *testing.T, applied *nodev1.AppliedState, effects ...[]byte)
 }
 
 func TestState_KeepsIntentsAndDecisionsAcrossFlushes(t *testing.T) {
-	first, second := &nodev1.Intent{Id: 3, AttemptId: 8}, &nodev1.Intent{Id: 5, AttemptId: 8, Writes: []*nodev1.Intent_Write{{Key: []byte("key")}}}
-	decision := &nodev1.Decision{AttemptId: 3, Parts: []*nodev1.Decision_Part{{Slot: 4, IntentId: 6}}}
+	writes, parts := []*nodev1.Intent_Write{{Key: []byte("key")}}, []*nodev1.Decision_Part{{Slot: 4, IntentId: 6}}
 	applied, err := applyEffects(t, &nodev1.AppliedState{},
-		encodeMessageEffect(t, tagRequest, &nodev1.RequestSummary{AttemptId: 3}),
-		encodeMessageEffect(t, tagIntent, second), encodeMessageEffect(t, tagIntent, first), encodeMessageEffect(t, tagDecision, decision))
+		encodeIntentEffect(8, 5, &nodev1.Intent{HomeSlot: 2, Writes: writes}), encodeIntentEffect(7, 6, &nodev1.Intent{}),
+		appendMessage(appendAttemptEffect(nil, tagDecision, 7), &nodev1.Decision{HomeSlot: 1, Parts: parts}))
 	require.NoError(t, err)
-	expected := &nodev1.AppliedState{ShardTimeMs: 1, Intents: []*nodev1.Intent{first, second}, Decisions: []*nodev1.Decision{decision}}
+	first, second := &nodev1.Intent{AttemptId: 7, Id: 6, PreparedAtMs: 1}, &nodev1.Intent{AttemptId: 8, Id: 5, PreparedAtMs: 1, HomeSlot: 2, Writes: writes}
+	expected := &nodev1.AppliedState{
+		ShardTimeMs: 1, LastVersion: 6, Intents: []*nodev1.Intent{first, second}, Decisions: []*nodev1.Decision{{AttemptId: 7, HomeSlot: 1, Parts: parts}},
+	}
 	require.True(t, expected.EqualVT(applied), applied)
 
-	applied, err = applyEffects(t, applied, encodeIDEffect(tagResolution, 3), encodeIDEffect(tagNoDecision, 3))
+	applied, err = applyEffects(t, applied)
 	require.NoError(t, err)
-	expected = &nodev1.AppliedState{ShardTimeMs: 1, Intents: []*nodev1.Intent{second}}
+	require.True(t, expected.EqualVT(applied), applied)
+
+	applied, err = applyEffects(t, applied, appendAttemptEffect(nil, tagResolution, 7), appendAttemptEffect(nil, tagNoDecision, 7))
+	require.NoError(t, err)
+	expected = &nodev1.AppliedState{ShardTimeMs: 1, LastVersion: 6, Intents: []*nodev1.Intent{second}}
 	require.True(t, expected.EqualVT(applied), applied)
 }
 
 func TestState_RefusesEntryThatBreaksAnInvariantOfTransactions(t *testing.T) {
-	applied := &nodev1.AppliedState{Intents: []*nodev1.Intent{{Id: 3}}}
+	applied := &nodev1.AppliedState{Intents: []*nodev1.Intent{{AttemptId: 3, Id: 1}}}
 	for expected, effect := range map[string][]byte{
-		"already present": encodeMessageEffect(t, tagIntent, &nodev1.Intent{Id: 3}),
-		"Intent 0000000000000004: the ID is absent":   encodeIDEffect(tagResolution, 4),
-		"Decision 0000000000000003: the ID is absent": encodeIDEffect(tagNoDecision, 3),
-		"decode": wire.AppendBytes([]byte{tagDecision}, []byte{0xFF}),
+		"tag 7 names attempt 0000000000000003, whose presence is true":   encodeIntentEffect(3, 2, &nodev1.Intent{}),
+		"tag 8 names attempt 0000000000000004, whose presence is false":  appendAttemptEffect(nil, tagResolution, 4),
+		"tag 10 names attempt 0000000000000003, whose presence is false": appendAttemptEffect(nil, tagNoDecision, 3),
+		"decode": {tagDecision, 1},
 	} {
 		_, err := applyEffects(t, applied, effect)
 		require.ErrorContains(t, err, expected)

@@ -108,3 +108,6 @@ func (n *Node) ExecuteCall(ctx context.Context, source uint32, call shard.Call) 
 		}
 	})
 }
+
+// CountAbort implements shard.Host.
+func (w *worker) CountAbort() { w.store.node.metrics.abortCount.Add(1) }

@@ -12,7 +12,7 @@ import (
 
 // metrics are the counters that outlive a store.
 type metrics struct {
-	electionCount, transferCount              atomic.Uint64
+	electionCount, transferCount, abortCount  atomic.Uint64
 	membershipChangeCount, erasedCount        atomic.Uint64
 	snapshotSentCount, snapshotInstalledCount atomic.Uint64
 	transfers                                 transfer.Counters
@@ -48,6 +48,7 @@ func (m *metrics) observeSync(duration time.Duration, payloadBytes int) {
 func (m *metrics) collectCounters() map[string]uint64 {
 	counters := map[string]uint64{
 		"elections":               m.electionCount.Load(),
+		"transaction_aborts":      m.abortCount.Load(),
 		"leadership_transfers":    m.transferCount.Load(),
 		"membership_changes":      m.membershipChangeCount.Load(),
 		"replicas_erased":         m.erasedCount.Load(),

@@ -1,12 +1,14 @@
 package request
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -70,6 +72,17 @@ func AddsData(request *onelogv1.Request) bool {
 func RevealsValue(operation *onelogv1.Operation) bool {
 	return operation.Type == Get || operation.Type == Increment ||
 		operation.Condition == onelogv1.Condition_CONDITION_VERSION || operation.Condition == onelogv1.Condition_CONDITION_VALUE
+}
+
+// isInFirstPartition reports whether the operation at index has the partition key of the first.
+func isInFirstPartition(operations []*onelogv1.Operation, index int) bool {
+	return index == 0 || bytes.Equal(keyspace.GetPartitionKey(operations[0].Key), keyspace.GetPartitionKey(operations[index].Key))
+}
+
+// OmitsResult reports whether the operation at index is an increment or append whose result is empty, also if it fails.
+func OmitsResult(operations []*onelogv1.Operation, index int) bool {
+	operation := operations[index]
+	return (operation.Type == Increment || operation.Type == Append) && (operation.OmitsResults || !isInFirstPartition(operations, index))
 }
 
 // HasIdentity reports whether request has a session or an idempotency key.

@@ -21,8 +21,12 @@ func findStatementFeature(request *onelogv1.Request) string {
 	if IsRanged(request.Scan) {
 		return "a scan with reverse or end_before"
 	}
-	for _, operation := range request.Operations {
+	for index, operation := range request.Operations {
 		switch {
+		case !isInFirstPartition(request.Operations, index):
+			return "a transaction with several partition keys"
+		case operation.OmitsResults && operation.Type == Increment:
+			return "an increment that omits its result"
 		case operation.Type == PutWithOnExpiry:
 			return "on_expiry"
 		case operation.Condition != onelogv1.Condition_CONDITION_NONE && (operation.Imported != nil || request.ImportPosition != nil):

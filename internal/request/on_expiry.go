@@ -1,8 +1,10 @@
 package request
 
 import (
+	"bytes"
 	"fmt"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -73,5 +75,8 @@ func validateExpiryOperation(recordKey []byte, operation *onelogv1.Operation) *o
 	if failure != nil {
 		return failure
 	}
-	return validatePartition(recordKey, operation.Key)
+	if expected, actual := keyspace.GetPartitionKey(recordKey), keyspace.GetPartitionKey(operation.Key); !bytes.Equal(expected, actual) {
+		return NewInvalidError("partition key %q differs from the record's %q; give both keys one tag, as in {acct:7}/balance", actual, expected)
+	}
+	return nil
 }

@@ -3,7 +3,6 @@
 package request
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -47,10 +46,10 @@ const (
 )
 
 // Validate checks everything that needs no state, and returns the slot of the
-// request's partition key.
+// request's first partition key.
 func Validate(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
 	slot, failure = ValidateContent(request)
-	if failure != nil || HasIdentity(request) || IsRead(request) {
+	if failure != nil || HasIdentity(request) || IsRead(request) || request.Step != nil {
 		return slot, failure
 	}
 	if first := request.Operations[0]; len(request.Operations) > 1 || first.Type == Increment || first.Type == Append || first.Type == PutWithOnExpiry ||
@@ -74,6 +73,11 @@ func ValidateContent(request *onelogv1.Request) (slot uint16, failure *onelogv1.
 func validateFields(request *onelogv1.Request) (slot uint16, failure *onelogv1.Error) {
 	if request.GetProbeShardId() != 0 {
 		return 0, NewInvalidError("probe_shard_id applies only to a stream")
+	}
+	if step := request.GetStep(); step != nil {
+		if failure = validateStep(request); failure != nil || len(request.Operations) == 0 {
+			return uint16(step.Slot), failure
+		}
 	}
 	if request.GetImportPosition() != nil {
 		if failure = validateImportPosition(request); failure != nil {
@@ -104,9 +108,6 @@ func validateFields(request *onelogv1.Request) (slot uint16, failure *onelogv1.E
 		if failure == nil && (operation.Type >= Erase || operation.ImportId != 0) && len(operations) > 1 {
 			failure = NewInvalidError("an erase, a resume or an import_id excludes other operations")
 		}
-		if failure == nil && index > 0 {
-			failure = validatePartition(operations[0].Key, operation.Key)
-		}
 		if failure != nil {
 			if len(operations) > 1 {
 				failure.Message = fmt.Sprintf("operation %d: %s", index, failure.Message)
@@ -123,14 +124,6 @@ func validateFields(request *onelogv1.Request) (slot uint16, failure *onelogv1.E
 		failure = validateWrite(request)
 	}
 	return keyspace.GetSlot(operations[0].Key), failure
-}
-
-func validatePartition(firstKey, key []byte) *onelogv1.Error {
-	expected, actual := keyspace.GetPartitionKey(firstKey), keyspace.GetPartitionKey(key)
-	if !bytes.Equal(expected, actual) {
-		return NewInvalidError("partition key %q differs from %q of operation 0; give all keys of a transaction one tag, as in {acct:7}/balance", actual, expected)
-	}
-	return nil
 }
 
 func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.Error {
@@ -153,8 +146,8 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewInvalidError("expires_at_ms applies only to a put")
 	case operation.ImportId != 0 && operation.Type != PutWithOnExpiry && operation.Type != Resume:
 		return NewInvalidError("import_id applies only to a put with on_expiry, or a resume")
-	case operation.OmitsResults && operation.Type != Resolve:
-		return NewInvalidError("omits_results applies only to a resolve")
+	case operation.OmitsResults && operation.Type != Resolve && operation.Type != Increment && operation.Type != Append:
+		return NewInvalidError("omits_results (omit_result in JSON) applies only to an increment, append or resolve")
 	case operation.Type == Append && len(operation.Key) > MaxKeySize-AppendDigitCount:
 		return NewTooLargeError("prefix size in bytes", len(operation.Key), MaxKeySize-AppendDigitCount)
 	case operation.Type == Append && !hasHashTag(operation.Key):

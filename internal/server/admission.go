@@ -93,6 +93,10 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 		e.recordOverdue()
 		return failure
 	}
+	if e.message.Step != nil && e.batch.connection.class == request.ClassClient {
+		e.batch.logDeniedRequest()
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "only a node may send a step of a transaction")
+	}
 	slot, failure := request.Validate(e.message)
 	if failure == nil {
 		failure = e.batch.principal.Authorize(e.message)

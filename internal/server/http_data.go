@@ -165,7 +165,7 @@ func writeValue(w http.ResponseWriter, r *http.Request, _ *onelogv1.Request, res
 	case !conditions.ifMatch.containsVersion(result.Version):
 		outcome := request.FormatOutcome(request.ConditionFailed)
 		writeJSON(w, http.StatusPreconditionFailed, jsonapi.Error{
-			Code: outcome, Outcome: outcome, Message: fmt.Sprintf("the version is %d, which If-Match excludes", result.Version), Record: &jsonapi.Record{Version: result.Version},
+			Code: outcome, Outcome: outcome, Message: fmt.Sprintf("the version is %d, which If-Match excludes", result.Version), Record: &jsonapi.Record{Version: &result.Version},
 		})
 		return
 	case !conditions.ifNoneMatch.containsVersion(result.Version):

@@ -16,13 +16,13 @@ const minJoinCount = 32
 // joinOriginal reports whether task repeats a pending write, and now waits for that one's response.
 // Such a retry costs no read and no evaluation, and keeps the original's position in the queues.
 func (s *Shard) joinOriginal(task *Task) bool {
-	if task.Request.Idempotency == nil || !task.IsWrite() || s.taskCounts[kindWrite] < minJoinCount && len(s.originals) == 0 {
+	if task.Request.Idempotency == nil || !task.IsWrite() || !s.isJoinable(task) && len(s.originals) == 0 {
 		return false
 	}
 	task.identityHash = uint32(xxhash.Sum64(task.Request.Idempotency.Key))
 	original := s.originals[task.identityHash]
 	if original == nil {
-		if s.taskCounts[kindWrite] >= minJoinCount {
+		if s.isJoinable(task) {
 			s.addOriginal(task)
 		}
 		return false
@@ -33,6 +33,11 @@ func (s *Shard) joinOriginal(task *Task) bool {
 	}
 	task.nextRetry, original.nextRetry = original.nextRetry, task
 	return true
+}
+
+// isJoinable is always true for a transaction across shards, whose second attempt would wait for the locks of its first.
+func (s *Shard) isJoinable(task *Task) bool {
+	return s.taskCounts[kindWrite] >= minJoinCount || task.Transaction != nil
 }
 
 func isSameWrite(first, second *onelogv1.Request) bool {

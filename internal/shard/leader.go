@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/fifo"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -17,6 +20,9 @@ type leadership struct {
 	// evaluator is nil until an entry of this term has been applied.
 	evaluator    *kv.Evaluator
 	serviceClock serviceClock
+	// coordinator and participant are set with evaluator.
+	coordinator *txn.Coordinator
+	participant txn.Participant
 	// proposed are the evaluated tasks, in order. Each waits for its entry.
 	proposed fifo.Queue[*Task]
 	// The open entry has the number sealedCount.
@@ -49,6 +55,7 @@ func (s stateMachine) BeginLeadership() {
 
 func (s stateMachine) BeginProposals() {
 	s.leader.evaluator = kv.NewEvaluator(s.state, &s.leader.serviceClock)
+	s.beginTransactions()
 }
 
 func (s stateMachine) FlushProposal() { s.proposeEntry() }
@@ -65,10 +72,11 @@ func (s stateMachine) ConfirmRound(round uint64) {
 func (s stateMachine) EndLeadership(successorNodeID uint32) {
 	ended := s.leader
 	s.leader = nil
+	suspended := ended.endTransactions()
 	ended.failCuts()
 	s.abandonErasures(ended, successorNodeID)
 	s.abandonProposed(ended, successorNodeID, request.ReasonLeaderChange, "the leader changed after the write was proposed")
-	for _, task := range append(ended.unconfirmed.Drain(), s.takeWaiting()...) {
+	for _, task := range slices.Concat(ended.unconfirmed.Drain(), s.takeWaiting(), suspended) {
 		s.redirectTask(task, successorNodeID)
 	}
 }
@@ -91,6 +99,7 @@ func (s *Shard) hasOpenEntry() bool {
 // proposeEntry proposes all writes that were evaluated since the last call as one entry.
 func (s *Shard) proposeEntry() {
 	if s.hasOpenEntry() {
+		s.leader.evaluator.ForgetDecisions(s.leader.coordinator.TakeFinished())
 		s.leader.sealedCount, s.leader.sealTime = s.leader.sealedCount+1, s.host.GetElapsedMilli()
 		s.Propose(s.leader.evaluator.SealEntry())
 	}
@@ -102,6 +111,7 @@ func (s *Shard) finishProposal(data []byte) {
 	l.evaluator.RetireEntry(data)
 	number := l.appliedCount
 	l.appliedCount, l.stalledTicks = number+1, 0
+	l.coordinator.RetireEntry(number)
 	for l.proposed.GetCount() > 0 && l.proposed.Peek().entryNumber == number {
 		s.finishProposedTask(l.proposed.Pop())
 	}
@@ -125,6 +135,7 @@ func (s *Shard) tickLeader() (busy bool) {
 	}
 	busy = busy || l.erasure.hasTasks()
 	s.resumeAfterErasure()
+	busy = s.tickTransactions() || busy
 	s.startSweep()
 	return s.tickTime() || busy
 }

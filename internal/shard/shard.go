@@ -39,6 +39,8 @@ type Host interface {
 	ComputeChecksum(s *Shard)
 	// Call delivers call.Request, and then calls s.ResumeCall exactly once, unless the worker stops.
 	Call(s *Shard, call *Call)
+	// CountAbort counts an attempt of a transaction that its home repeats.
+	CountAbort()
 	// Reply ends a task.
 	Reply(task *Task, response *onelogv1.Response)
 }
@@ -112,6 +114,8 @@ func (s *Shard) ExportState() *nodev1.AppliedState {
 func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	status := s.Group.GetStatus()
 	status.WriteCount, status.ReadCount, status.BlockedExpiryKey = s.writeCount, s.readCount, s.getBlockedExpiryKey()
+	intentCount, decisionCount := s.state.GetTransactionCounts()
+	status.IntentCount, status.DecisionCount = uint32(intentCount), uint32(decisionCount)
 	if s.IsReadyLeader() {
 		status.SuspendedExpiryKey = s.leader.evaluator.GetSuspendedExpiryKey()
 	}
@@ -161,7 +165,10 @@ func (s stateMachine) ApplyEntry(data []byte) error {
 	return nil
 }
 
-func (s stateMachine) ResumeWork() { s.resumeWaiting() }
+func (s stateMachine) ResumeWork() {
+	s.resumeWaiting()
+	s.resumeParked()
+}
 
 func (s stateMachine) HandleDeactivation() {
 	s.failFollowerReads()

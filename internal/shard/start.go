@@ -22,8 +22,7 @@ func (s *Shard) startTask(task *Task) {
 	case !s.IsReadyLeader():
 		s.addWaiting(task)
 	default:
-		task.term = s.GetTerm()
-		s.runLocalRead(task)
+		s.startRead(task)
 	}
 }
 

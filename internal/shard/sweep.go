@@ -1,5 +1,10 @@
 package shard
 
+import (
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
 // sweepRetryDelayMs follows a sweep that could not read the tables, or had no room among the node's scans.
 const sweepRetryDelayMs = 200
 
@@ -52,6 +57,11 @@ func (s *Shard) resumeSweep(task *Task, err error) {
 		task.fetchCount++
 		s.host.FetchRecords(s, task)
 		return
+	}
+	for _, key := range task.GetLockedKeys() {
+		// The check reveals nothing of the record.
+		check := &onelogv1.Operation{Type: request.Check, Key: key, Condition: onelogv1.Condition_CONDITION_ABSENT}
+		transactionHost{s}.SendStep(request.ClassParticipant, &onelogv1.Request{Operations: []*onelogv1.Operation{check}}, func(*onelogv1.Response) {})
 	}
 	l.evaluator.FinishSweep(&task.Task)
 	l.sweeper.task, l.sweeper.minAppliedCount = nil, l.sealedCount

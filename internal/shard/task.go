@@ -109,17 +109,22 @@ func (s *Shard) evaluateTask(task *Task) {
 	l, now := s.leader, s.getEntryTime()
 	l.evaluator.SetClockBounds(s.getClockBounds())
 	if task.Request.Scan != nil {
-		isDone := l.evaluator.ExpireRecords(&task.Task, now, &s.scratch.Evaluation)
+		isDone := l.evaluator.ExpireRecords(&task.Task, now, &s.scratch.Evaluation) && l.evaluator.AdmitScan(&task.Task, now)
 		if !isDone {
-			s.fetchRecords(task)
+			s.suspendTask(task)
 			return
 		}
 		task.fetchCount = 0
 		l.evaluator.OpenEntry(now)
 	} else if task.response = l.evaluator.EvaluateRequest(&task.Task, now, &s.scratch.Evaluation); task.response == nil {
-		s.fetchRecords(task)
+		s.suspendTask(task)
 		return
-	} else if !task.ReserveResponse(task.response) {
+	}
+	task.LeaveQueues()
+	if task.Transaction != nil {
+		l.coordinator.RecordEvaluation(task.Transaction, l.sealedCount)
+	}
+	if task.Request.Scan == nil && !task.ReserveResponse(task.response) {
 		// Only a replay, which has no effect, exceeds what evaluation has reserved.
 		s.finishTask(task, task.NewMemoryRefusal())
 		return
@@ -141,9 +146,9 @@ func (s *Shard) finishProposedTask(task *Task) {
 		s.finishTask(task, task.response)
 		return
 	}
-	// The scan waited for shard time, and cannot need more of it.
+	// The scan waited for shard time or for locks, and cannot need more of them.
 	task.scanTime = min(task.scanTime, s.state.GetShardTime().Deadline)
-	s.runLocalRead(task)
+	s.readAppliedState(task)
 }
 
 func (s *Shard) fetchRecords(task *Task) {
@@ -159,8 +164,16 @@ func (s *Shard) fetchRecords(task *Task) {
 	s.host.FetchRecords(s, task)
 }
 
-// runLocalRead reads the applied state.
+// runLocalRead reads the applied state, unless an intent may be ahead of that.
 func (s *Shard) runLocalRead(task *Task) {
+	if s.meetsIntent(task) {
+		s.continueRead(task, kv.ReadNeedsOrder)
+		return
+	}
+	s.readAppliedState(task)
+}
+
+func (s *Shard) readAppliedState(task *Task) {
 	now := s.getTime()
 	if now == 0 {
 		// Without a majority's clocks, expiry cannot be decided.
@@ -183,11 +196,16 @@ func (s *Shard) runLocalRead(task *Task) {
 	}
 	var status kv.ReadStatus
 	task.response, status = s.state.ReadRecords(&task.Task, now, &s.scratch.Evaluation)
+	if status == kv.ReadDone && task.Request.Step != nil {
+		s.lockRead(task, now)
+		return
+	}
 	s.continueRead(task, status)
 }
 
 func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
-	if (status == kv.ReadNeedsTime || status == kv.ReadNeedsExpiry) && task.term == 0 && s.IsReadyLeader() {
+	needsWrite := status == kv.ReadNeedsExpiry || status == kv.ReadNeedsOrder
+	if (status == kv.ReadNeedsTime || needsWrite) && task.term == 0 && s.IsReadyLeader() {
 		// Only a logged expiry is final, so a stale read continues as a linearizable one.
 		task.term = s.GetTerm()
 	}
@@ -208,9 +226,9 @@ func (s *Shard) continueRead(task *Task, status kv.ReadStatus) {
 			task.readSequence = s.RequestConfirmation()
 		}
 		s.leader.unconfirmed.Push(task)
-	case status == kv.ReadNeedsExpiry && s.LacksWriteQuorum():
-		s.refuseTask(task, request.ReasonNoMajority, "shard %d has too few voters for its replica count, so it cannot run the on_expiry of a due record")
-	case s.mustWait() && (status == kv.ReadNeedsExpiry || !s.canLogTimeForRead()):
+	case needsWrite && s.LacksWriteQuorum():
+		s.refuseTask(task, request.ReasonNoMajority, "shard %d has too few voters for its replica count, so it cannot finish the on_expiry or the transaction that the read needs")
+	case s.mustWait() && (needsWrite || !s.canLogTimeForRead()):
 		s.addWaiting(task)
 	default:
 		s.evaluateTask(task)
@@ -232,7 +250,7 @@ func (s *Shard) ResumeTask(task *Task, err error) {
 	case !s.IsActive():
 		// A snapshot or an erasure may have replaced the records meanwhile.
 		s.redirectTask(task, 0)
-	case task.IsWrite():
+	case task.IsWrite(), task.Transaction != nil, task.Request.Step != nil:
 		s.startTask(task)
 	case task.Request.Scan != nil:
 		s.continueRead(task, task.scanStatus)
@@ -247,6 +265,10 @@ func (s *Shard) redirectTask(task *Task, expectedNodeID uint32) {
 }
 
 func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
+	task.LeaveQueues()
+	if task.Transaction != nil && s.leader != nil && s.leader.coordinator != nil && s.leader.coordinator.EndAttempt(task.Transaction, response) {
+		return
+	}
 	if task.isOriginal {
 		s.finishRetries(task, response)
 	}

@@ -17,7 +17,7 @@ const modulePrefix = "github.com/dorellpay/onelog/"
 var layers = [][]string{
 	{"admission", "budget", "clock", "fifo", "format", "keyspace", "leaders", "network", "priority", "request", "retry", "shardtime", "wakeup", "wire"},
 	{"eventloop", "discovery", "jsonapi", "router", "rpc", "server/security"},
-	{"storage"},
+	{"storage", "txn"},
 	{"kv", "snapshot", "transport"},
 	{"consensus"},
 	{"shard"},

@@ -1347,9 +1347,9 @@ type Step struct {
 	AttemptId uint64                 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// From the vote. In an abort, 0 matches any intent of the attempt.
 	IntentId uint64 `protobuf:"varint,3,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
-	// A slot of the recipient, and in a prepare or lock also one of the sender.
-	Slot     uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
-	HomeSlot uint32 `protobuf:"varint,5,opt,name=home_slot,json=homeSlot,proto3" json:"home_slot,omitempty"`
+	// The slots of the first keys of the recipient's part, and of the sender's.
+	Slot       uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
+	SenderSlot uint32 `protobuf:"varint,5,opt,name=sender_slot,json=senderSlot,proto3" json:"sender_slot,omitempty"`
 	// Prepare and lock: the lower value wins a conflict.
 	Priority      uint64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1414,9 +1414,9 @@ func (x *Step) GetSlot() uint32 {
 	return 0
 }
 
-func (x *Step) GetHomeSlot() uint32 {
+func (x *Step) GetSenderSlot() uint32 {
 	if x != nil {
-		return x.HomeSlot
+		return x.SenderSlot
 	}
 	return 0
 }
@@ -3267,14 +3267,15 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\x12B\n" +
 	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
 	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12#\n" +
-	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xcb\x02\n" +
+	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xcf\x02\n" +
 	"\x04Step\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.onelog.v1.Step.TypeR\x04type\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x1b\n" +
 	"\tintent_id\x18\x03 \x01(\x04R\bintentId\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1b\n" +
-	"\thome_slot\x18\x05 \x01(\rR\bhomeSlot\x12\x1a\n" +
+	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1f\n" +
+	"\vsender_slot\x18\x05 \x01(\rR\n" +
+	"senderSlot\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x06R\bpriority\"\x8f\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +

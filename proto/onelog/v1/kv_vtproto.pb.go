@@ -273,7 +273,7 @@ func (m *Step) CloneVT() *Step {
 	r.AttemptId = m.AttemptId
 	r.IntentId = m.IntentId
 	r.Slot = m.Slot
-	r.HomeSlot = m.HomeSlot
+	r.SenderSlot = m.SenderSlot
 	r.Priority = m.Priority
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1234,7 +1234,7 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.Slot != that.Slot {
 		return false
 	}
-	if this.HomeSlot != that.HomeSlot {
+	if this.SenderSlot != that.SenderSlot {
 		return false
 	}
 	if this.Priority != that.Priority {
@@ -2746,8 +2746,8 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x31
 	}
-	if m.HomeSlot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomeSlot))
+	if m.SenderSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderSlot))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -4662,8 +4662,8 @@ func (m *Step) SizeVT() (n int) {
 	if m.Slot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
-	if m.HomeSlot != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomeSlot))
+	if m.SenderSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SenderSlot))
 	}
 	if m.Priority != 0 {
 		n += 9
@@ -7123,9 +7123,9 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HomeSlot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderSlot", wireType)
 			}
-			m.HomeSlot = 0
+			m.SenderSlot = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7135,7 +7135,7 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HomeSlot |= uint32(b&0x7F) << shift
+				m.SenderSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13102,9 +13102,9 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HomeSlot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderSlot", wireType)
 			}
-			m.HomeSlot = 0
+			m.SenderSlot = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13114,7 +13114,7 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HomeSlot |= uint32(b&0x7F) << shift
+				m.SenderSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,15 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Mode is how a write locks its key, and what its commit does.
+type Intent_Mode int32
+
+const (
+	// A get or check.
+	Intent_MODE_SHARED Intent_Mode = 0
+	// The commit stores record, or deletes the key if that is empty.
+	Intent_MODE_EXCLUSIVE Intent_Mode = 1
+	// A get or check that excludes other reads, because its record can expire or the intent also writes it.
+	Intent_MODE_EXCLUSIVE_READ Intent_Mode = 3
+)
+
+// Enum value maps for Intent_Mode.
+var (
+	Intent_Mode_name = map[int32]string{
+		0: "MODE_SHARED",
+		1: "MODE_EXCLUSIVE",
+		3: "MODE_EXCLUSIVE_READ",
+	}
+	Intent_Mode_value = map[string]int32{
+		"MODE_SHARED":         0,
+		"MODE_EXCLUSIVE":      1,
+		"MODE_EXCLUSIVE_READ": 3,
+	}
+)
+
+func (x Intent_Mode) Enum() *Intent_Mode {
+	p := new(Intent_Mode)
+	*p = x
+	return p
+}
+
+func (x Intent_Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Intent_Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_onelog_node_v1_effect_proto_enumTypes[0].Descriptor()
+}
+
+func (Intent_Mode) Type() protoreflect.EnumType {
+	return &file_onelog_node_v1_effect_proto_enumTypes[0]
+}
+
+func (x Intent_Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Intent_Mode.Descriptor instead.
+func (Intent_Mode) EnumDescriptor() ([]byte, []int) {
+	return file_onelog_node_v1_effect_proto_rawDescGZIP(), []int{0, 0}
+}
+
 // Intent is the prepared part of a transaction, in a shard other than its home.
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique for each prepare, also for a repeated one of the same attempt.
-	Id        uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A version of the shard, so it differs for each prepare, also for a repeated one of the same attempt.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A shard has at most one intent of an attempt at a time.
 	AttemptId uint64 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	HomeSlot  uint32 `protobuf:"varint,3,opt,name=home_slot,json=homeSlot,proto3" json:"home_slot,omitempty"`
-	// The lower value wins a conflict. A repeat keeps it.
-	Priority      uint64          `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The deadline time of the entry.
+	PreparedAtMs  uint64          `protobuf:"varint,4,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
 	Writes        []*Intent_Write `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -86,9 +140,9 @@ func (x *Intent) GetHomeSlot() uint32 {
 	return 0
 }
 
-func (x *Intent) GetPriority() uint64 {
+func (x *Intent) GetPreparedAtMs() uint64 {
 	if x != nil {
-		return x.Priority
+		return x.PreparedAtMs
 	}
 	return 0
 }
@@ -346,17 +400,16 @@ func (x *Suspension) GetLossTimeMs() uint64 {
 	return 0
 }
 
+// Write is one operation.
 type Intent_Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An engine key. For an append it is the prefix.
-	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The key's record at the prepare, so that a commit reads no table.
-	BaseRecord []byte `protobuf:"bytes,2,opt,name=base_record,json=baseRecord,proto3" json:"base_record,omitempty"`
-	// An onelog.v1.Operation.
-	Operation []byte `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The resulting record. Empty for an operation that commutes, and for a deletion.
-	Record        []byte `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
-	IsExclusive   bool   `protobuf:"varint,5,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// A user key. That of an append has its digits.
+	Key  []byte      `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Mode Intent_Mode `protobuf:"varint,2,opt,name=mode,proto3,enum=onelog.node.v1.Intent_Mode" json:"mode,omitempty"`
+	// An onelog.v1.OperationType, or 0 for a get or check.
+	OperationType uint32 `protobuf:"varint,3,opt,name=operation_type,json=operationType,proto3" json:"operation_type,omitempty"`
+	Delta         int64  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Record        []byte `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,18 +451,25 @@ func (x *Intent_Write) GetKey() []byte {
 	return nil
 }
 
-func (x *Intent_Write) GetBaseRecord() []byte {
+func (x *Intent_Write) GetMode() Intent_Mode {
 	if x != nil {
-		return x.BaseRecord
+		return x.Mode
 	}
-	return nil
+	return Intent_MODE_SHARED
 }
 
-func (x *Intent_Write) GetOperation() []byte {
+func (x *Intent_Write) GetOperationType() uint32 {
 	if x != nil {
-		return x.Operation
+		return x.OperationType
 	}
-	return nil
+	return 0
+}
+
+func (x *Intent_Write) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
 }
 
 func (x *Intent_Write) GetRecord() []byte {
@@ -419,17 +479,11 @@ func (x *Intent_Write) GetRecord() []byte {
 	return nil
 }
 
-func (x *Intent_Write) GetIsExclusive() bool {
-	if x != nil {
-		return x.IsExclusive
-	}
-	return false
-}
-
 type Decision_Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	IntentId      uint64                 `protobuf:"fixed64,2,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the first key of the intent.
+	Slot          uint32 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	IntentId      uint64 `protobuf:"varint,2,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,21 +536,24 @@ var File_onelog_node_v1_effect_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\n" +
-	"\x1bonelog/node/v1/effect.proto\x12\x0eonelog.node.v1\"\xbc\x02\n" +
+	"\x1bonelog/node/v1/effect.proto\x12\x0eonelog.node.v1\"\x98\x03\n" +
 	"\x06Intent\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x1b\n" +
-	"\thome_slot\x18\x03 \x01(\rR\bhomeSlot\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\x04R\bpriority\x124\n" +
-	"\x06writes\x18\x05 \x03(\v2\x1c.onelog.node.v1.Intent.WriteR\x06writes\x1a\x93\x01\n" +
+	"\thome_slot\x18\x03 \x01(\rR\bhomeSlot\x12$\n" +
+	"\x0eprepared_at_ms\x18\x04 \x01(\x04R\fpreparedAtMs\x124\n" +
+	"\x06writes\x18\x05 \x03(\v2\x1c.onelog.node.v1.Intent.WriteR\x06writes\x1a\x9f\x01\n" +
 	"\x05Write\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
-	"\vbase_record\x18\x02 \x01(\fR\n" +
-	"baseRecord\x12\x1c\n" +
-	"\toperation\x18\x03 \x01(\fR\toperation\x12\x16\n" +
-	"\x06record\x18\x04 \x01(\fR\x06record\x12!\n" +
-	"\fis_exclusive\x18\x05 \x01(\bR\visExclusive\"\xb4\x01\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x1b.onelog.node.v1.Intent.ModeR\x04mode\x12%\n" +
+	"\x0eoperation_type\x18\x03 \x01(\rR\roperationType\x12\x14\n" +
+	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x16\n" +
+	"\x06record\x18\x05 \x01(\fR\x06record\"D\n" +
+	"\x04Mode\x12\x0f\n" +
+	"\vMODE_SHARED\x10\x00\x12\x12\n" +
+	"\x0eMODE_EXCLUSIVE\x10\x01\x12\x17\n" +
+	"\x13MODE_EXCLUSIVE_READ\x10\x03\"\xb4\x01\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x1b\n" +
@@ -504,7 +561,7 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x1d.onelog.node.v1.Decision.PartR\x05parts\x1a7\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tintent_id\x18\x02 \x01(\x06R\bintentId\"X\n" +
+	"\tintent_id\x18\x02 \x01(\x04R\bintentId\"X\n" +
 	"\x0eRequestSummary\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x1b\n" +
@@ -535,24 +592,27 @@ func file_onelog_node_v1_effect_proto_rawDescGZIP() []byte {
 	return file_onelog_node_v1_effect_proto_rawDescData
 }
 
+var file_onelog_node_v1_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_onelog_node_v1_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_onelog_node_v1_effect_proto_goTypes = []any{
-	(*Intent)(nil),          // 0: onelog.node.v1.Intent
-	(*Decision)(nil),        // 1: onelog.node.v1.Decision
-	(*RequestSummary)(nil),  // 2: onelog.node.v1.RequestSummary
-	(*RecordExtension)(nil), // 3: onelog.node.v1.RecordExtension
-	(*Suspension)(nil),      // 4: onelog.node.v1.Suspension
-	(*Intent_Write)(nil),    // 5: onelog.node.v1.Intent.Write
-	(*Decision_Part)(nil),   // 6: onelog.node.v1.Decision.Part
+	(Intent_Mode)(0),        // 0: onelog.node.v1.Intent.Mode
+	(*Intent)(nil),          // 1: onelog.node.v1.Intent
+	(*Decision)(nil),        // 2: onelog.node.v1.Decision
+	(*RequestSummary)(nil),  // 3: onelog.node.v1.RequestSummary
+	(*RecordExtension)(nil), // 4: onelog.node.v1.RecordExtension
+	(*Suspension)(nil),      // 5: onelog.node.v1.Suspension
+	(*Intent_Write)(nil),    // 6: onelog.node.v1.Intent.Write
+	(*Decision_Part)(nil),   // 7: onelog.node.v1.Decision.Part
 }
 var file_onelog_node_v1_effect_proto_depIdxs = []int32{
-	5, // 0: onelog.node.v1.Intent.writes:type_name -> onelog.node.v1.Intent.Write
-	6, // 1: onelog.node.v1.Decision.parts:type_name -> onelog.node.v1.Decision.Part
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 0: onelog.node.v1.Intent.writes:type_name -> onelog.node.v1.Intent.Write
+	7, // 1: onelog.node.v1.Decision.parts:type_name -> onelog.node.v1.Decision.Part
+	0, // 2: onelog.node.v1.Intent.Write.mode:type_name -> onelog.node.v1.Intent.Mode
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_effect_proto_init() }
@@ -565,13 +625,14 @@ func file_onelog_node_v1_effect_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_effect_proto_rawDesc), len(file_onelog_node_v1_effect_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_onelog_node_v1_effect_proto_goTypes,
 		DependencyIndexes: file_onelog_node_v1_effect_proto_depIdxs,
+		EnumInfos:         file_onelog_node_v1_effect_proto_enumTypes,
 		MessageInfos:      file_onelog_node_v1_effect_proto_msgTypes,
 	}.Build()
 	File_onelog_node_v1_effect_proto = out.File

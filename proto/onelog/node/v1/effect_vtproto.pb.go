@@ -25,21 +25,13 @@ func (m *Intent_Write) CloneVT() *Intent_Write {
 		return (*Intent_Write)(nil)
 	}
 	r := new(Intent_Write)
-	r.IsExclusive = m.IsExclusive
+	r.Mode = m.Mode
+	r.OperationType = m.OperationType
+	r.Delta = m.Delta
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Key = tmpBytes
-	}
-	if rhs := m.BaseRecord; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.BaseRecord = tmpBytes
-	}
-	if rhs := m.Operation; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Operation = tmpBytes
 	}
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -65,7 +57,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Id = m.Id
 	r.AttemptId = m.AttemptId
 	r.HomeSlot = m.HomeSlot
-	r.Priority = m.Priority
+	r.PreparedAtMs = m.PreparedAtMs
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Intent_Write, len(rhs))
 		for k, v := range rhs {
@@ -200,16 +192,16 @@ func (this *Intent_Write) EqualVT(that *Intent_Write) bool {
 	if string(this.Key) != string(that.Key) {
 		return false
 	}
-	if string(this.BaseRecord) != string(that.BaseRecord) {
+	if this.Mode != that.Mode {
 		return false
 	}
-	if string(this.Operation) != string(that.Operation) {
+	if this.OperationType != that.OperationType {
+		return false
+	}
+	if this.Delta != that.Delta {
 		return false
 	}
 	if string(this.Record) != string(that.Record) {
-		return false
-	}
-	if this.IsExclusive != that.IsExclusive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -237,7 +229,7 @@ func (this *Intent) EqualVT(that *Intent) bool {
 	if this.HomeSlot != that.HomeSlot {
 		return false
 	}
-	if this.Priority != that.Priority {
+	if this.PreparedAtMs != that.PreparedAtMs {
 		return false
 	}
 	if len(this.Writes) != len(that.Writes) {
@@ -436,36 +428,27 @@ func (m *Intent_Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsExclusive {
-		i--
-		if m.IsExclusive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.Record) > 0 {
 		i -= len(m.Record)
 		copy(dAtA[i:], m.Record)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Record)))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x2a
 	}
-	if len(m.Operation) > 0 {
-		i -= len(m.Operation)
-		copy(dAtA[i:], m.Operation)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Operation)))
+	if m.Delta != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Delta)<<1)^uint64((m.Delta>>63))))
 		i--
-		dAtA[i] = 0x1a
+		dAtA[i] = 0x20
 	}
-	if len(m.BaseRecord) > 0 {
-		i -= len(m.BaseRecord)
-		copy(dAtA[i:], m.BaseRecord)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BaseRecord)))
+	if m.OperationType != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperationType))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x18
+	}
+	if m.Mode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mode))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Key) > 0 {
 		i -= len(m.Key)
@@ -519,8 +502,8 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x2a
 		}
 	}
-	if m.Priority != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
+	if m.PreparedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedAtMs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -536,10 +519,9 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 	}
 	if m.Id != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
-		dAtA[i] = 0x9
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -575,10 +557,9 @@ func (m *Decision_Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.IntentId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IntentId))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentId))
 		i--
-		dAtA[i] = 0x11
+		dAtA[i] = 0x10
 	}
 	if m.Slot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
@@ -806,20 +787,18 @@ func (m *Intent_Write) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.BaseRecord)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.Mode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mode))
 	}
-	l = len(m.Operation)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.OperationType != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OperationType))
+	}
+	if m.Delta != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Delta))
 	}
 	l = len(m.Record)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsExclusive {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -832,7 +811,7 @@ func (m *Intent) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Id != 0 {
-		n += 9
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	if m.AttemptId != 0 {
 		n += 9
@@ -840,8 +819,8 @@ func (m *Intent) SizeVT() (n int) {
 	if m.HomeSlot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomeSlot))
 	}
-	if m.Priority != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Priority))
+	if m.PreparedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreparedAtMs))
 	}
 	if len(m.Writes) > 0 {
 		for _, e := range m.Writes {
@@ -863,7 +842,7 @@ func (m *Decision_Part) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
 	if m.IntentId != 0 {
-		n += 9
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1010,10 +989,10 @@ func (m *Intent_Write) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BaseRecord", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mode", wireType)
 			}
-			var byteLen int
+			m.Mode = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1023,31 +1002,16 @@ func (m *Intent_Write) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.Mode |= Intent_Mode(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BaseRecord = append(m.BaseRecord[:0], dAtA[iNdEx:postIndex]...)
-			if m.BaseRecord == nil {
-				m.BaseRecord = []byte{}
-			}
-			iNdEx = postIndex
 		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Operation", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperationType", wireType)
 			}
-			var byteLen int
+			m.OperationType = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1057,27 +1021,33 @@ func (m *Intent_Write) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.OperationType |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Operation = append(m.Operation[:0], dAtA[iNdEx:postIndex]...)
-			if m.Operation == nil {
-				m.Operation = []byte{}
-			}
-			iNdEx = postIndex
 		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delta", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Delta = int64(v)
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
 			}
@@ -1111,26 +1081,6 @@ func (m *Intent_Write) UnmarshalVT(dAtA []byte) error {
 				m.Record = []byte{}
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExclusive", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExclusive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1183,15 +1133,24 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
 			}
 			m.Id = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
@@ -1223,9 +1182,9 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedAtMs", wireType)
 			}
-			m.Priority = 0
+			m.PreparedAtMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1235,7 +1194,7 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Priority |= uint64(b&0x7F) << shift
+				m.PreparedAtMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1345,15 +1304,24 @@ func (m *Decision_Part) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IntentId", wireType)
 			}
 			m.IntentId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.IntentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1887,10 +1855,10 @@ func (m *Intent_Write) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Key = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BaseRecord", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mode", wireType)
 			}
-			var byteLen int
+			m.Mode = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1900,28 +1868,16 @@ func (m *Intent_Write) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.Mode |= Intent_Mode(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.BaseRecord = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Operation", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperationType", wireType)
 			}
-			var byteLen int
+			m.OperationType = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1931,24 +1887,33 @@ func (m *Intent_Write) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.OperationType |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Operation = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delta", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Delta = int64(v)
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Record", wireType)
 			}
@@ -1979,26 +1944,6 @@ func (m *Intent_Write) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Record = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExclusive", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExclusive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2051,15 +1996,24 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
 			}
 			m.Id = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 2:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
@@ -2091,9 +2045,9 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedAtMs", wireType)
 			}
-			m.Priority = 0
+			m.PreparedAtMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2103,7 +2057,7 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Priority |= uint64(b&0x7F) << shift
+				m.PreparedAtMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2213,15 +2167,24 @@ func (m *Decision_Part) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 1 {
+			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IntentId", wireType)
 			}
 			m.IntentId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			m.IntentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

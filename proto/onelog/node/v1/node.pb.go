@@ -2009,8 +2009,10 @@ type ReplicaStatus struct {
 	IntentCount          uint32 `protobuf:"varint,101,opt,name=intent_count,json=intentCount,proto3" json:"intent_count,omitempty"`
 	OldestIntentAgeMs    uint64 `protobuf:"varint,102,opt,name=oldest_intent_age_ms,json=oldestIntentAgeMs,proto3" json:"oldest_intent_age_ms,omitempty"`
 	OldestIntentHomeSlot uint32 `protobuf:"varint,103,opt,name=oldest_intent_home_slot,json=oldestIntentHomeSlot,proto3" json:"oldest_intent_home_slot,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The commits that the log has not forgotten.
+	DecisionCount uint32 `protobuf:"varint,104,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -2263,6 +2265,13 @@ func (x *ReplicaStatus) GetOldestIntentAgeMs() uint64 {
 func (x *ReplicaStatus) GetOldestIntentHomeSlot() uint32 {
 	if x != nil {
 		return x.OldestIntentHomeSlot
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetDecisionCount() uint32 {
+	if x != nil {
+		return x.DecisionCount
 	}
 	return 0
 }
@@ -4519,7 +4528,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xef\t\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\x96\n" +
+	"\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4564,7 +4574,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14suspended_expiry_key\x18d \x01(\fR\x12suspendedExpiryKey\x12!\n" +
 	"\fintent_count\x18e \x01(\rR\vintentCount\x12/\n" +
 	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x125\n" +
-	"\x17oldest_intent_home_slot\x18g \x01(\rR\x14oldestIntentHomeSlotJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
+	"\x17oldest_intent_home_slot\x18g \x01(\rR\x14oldestIntentHomeSlot\x12%\n" +
+	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +

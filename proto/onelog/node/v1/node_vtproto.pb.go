@@ -662,6 +662,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.IntentCount = m.IntentCount
 	r.OldestIntentAgeMs = m.OldestIntentAgeMs
 	r.OldestIntentHomeSlot = m.OldestIntentHomeSlot
+	r.DecisionCount = m.DecisionCount
 	if rhs := m.MatchIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2413,6 +2414,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.OldestIntentHomeSlot != that.OldestIntentHomeSlot {
+		return false
+	}
+	if this.DecisionCount != that.DecisionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5001,6 +5005,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DecisionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecisionCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.OldestIntentHomeSlot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestIntentHomeSlot))
@@ -7914,6 +7925,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.OldestIntentHomeSlot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestIntentHomeSlot))
+	}
+	if m.DecisionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecisionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13371,6 +13385,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestIntentHomeSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecisionCount", wireType)
+			}
+			m.DecisionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecisionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22781,6 +22814,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldestIntentHomeSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecisionCount", wireType)
+			}
+			m.DecisionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecisionCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,181 @@
+package shard
+
+import (
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
+	"github.com/dorellpay/onelog/internal/txn/lock"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// transactionHost implements txn.Host, and keeps those methods from the shard's callers.
+type transactionHost struct{ *Shard }
+
+func (s transactionHost) SendStep(class request.Class, message *onelogv1.Request, onResponse func(*onelogv1.Response)) {
+	s.StartCall(&Call{Class: class, Request: message, Timeout: txn.CallTimeout, OnResponse: onResponse})
+}
+
+func (s transactionHost) ResumeTransaction(t *txn.Transaction) { s.startTask(t.Owner.(*Task)) }
+
+func (s transactionHost) FinishTransaction(t *txn.Transaction, response *onelogv1.Response) {
+	s.finishTask(t.Owner.(*Task), response)
+}
+
+func (s transactionHost) CancelLockWait(t *txn.Transaction) (wasParked bool) {
+	task := t.Owner.(*Task)
+	if wasParked = task.GetWaiter() != nil && task.GetWaiter().IsParked(); wasParked {
+		task.LeaveQueues()
+	}
+	return wasParked
+}
+
+func (s transactionHost) CountAbort() { s.host.CountAbort() }
+
+// beginTransactions follows the creation of the term's evaluator.
+func (s *Shard) beginTransactions() {
+	l := s.leader
+	l.coordinator = txn.NewCoordinator(transactionHost{s})
+	l.participant = txn.Participant{Caller: transactionHost{s}, Locks: l.evaluator.GetLocks()}
+	for _, decision := range s.state.ListDecisions() {
+		l.coordinator.InheritDecision(decision)
+	}
+}
+
+// endTransactions returns the tasks that have waited for a lock or for another shard in a term that has ended.
+func (l *leadership) endTransactions() (tasks []*Task) {
+	if l.coordinator == nil {
+		return nil
+	}
+	for _, t := range l.coordinator.Close() {
+		tasks = append(tasks, t.Owner.(*Task))
+	}
+	for _, waiter := range l.participant.Locks.TakeParked(func(*lock.Waiter) bool { return true }) {
+		tasks = append(tasks, waiter.Owner.(*Task))
+	}
+	return tasks
+}
+
+// suspendTask takes a task whose evaluation has met an obstacle.
+func (s *Shard) suspendTask(task *Task) {
+	switch task.TakeObstacle() {
+	case kv.NeedsFetch:
+		s.fetchRecords(task)
+	case kv.NeedsVotes:
+		s.beginAttempt(task)
+	case kv.NeedsLock:
+		task.fetchCount, task.GetWaiter().Owner = 0, task
+		task.GetWaiter().Park()
+		if task.Transaction != nil {
+			s.leader.coordinator.YieldIfWounded(task.Transaction)
+		}
+	}
+}
+
+func (s *Shard) beginAttempt(task *Task) {
+	t, l := task.Transaction, s.leader
+	task.LeaveQueues()
+	switch {
+	case t.Owner != nil && s.hasWaitedTooLong(task):
+		s.refuseTask(task, request.ReasonKeyLocked, "shard %d has repeated the transaction too often, because of conflicts or changes of leaders")
+	case task.IsWrite() && !l.evaluator.HasRoomForDecision():
+		s.refuseTask(task, request.ReasonParticipantFailed, "shard %d has too many commits that other shards have not acknowledged")
+	default:
+		if t.Owner == nil {
+			t.Owner, t.Priority = task, lock.NewPriority(s.host.GetClusterTime())
+		}
+		task.fetchCount = 0
+		l.coordinator.BeginAttempt(t)
+	}
+}
+
+func (s *Shard) hasWaitedTooLong(task *Task) bool {
+	return s.host.GetElapsedMilli()-task.ArrivedAt > txn.MaxWaitMs
+}
+
+// startRead runs on a ready leader.
+func (s *Shard) startRead(task *Task) {
+	l, step := s.leader, task.Request.Step
+	task.term = s.GetTerm()
+	switch {
+	case task.Transaction != nil && !task.Transaction.HasVotes():
+		s.beginAttempt(task)
+	case step == nil || step.Type == request.Lock:
+		s.runLocalRead(task)
+	case step.Type == request.Unlock:
+		task.response = &onelogv1.Response{Outcome: request.ConditionFailed}
+		if l.evaluator.UnlockRead(step, s.getTime()) {
+			task.response.Outcome = request.Applied
+		}
+		s.continueRead(task, kv.ReadDone)
+	default:
+		var needsConfirmation bool
+		if task.response, needsConfirmation = l.coordinator.AnswerQuery(step); !needsConfirmation {
+			task.term = 0
+		}
+		s.continueRead(task, kv.ReadDone)
+	}
+}
+
+// meetsIntent reports whether the applied state cannot answer a read, because of a transaction that may have committed.
+func (s *Shard) meetsIntent(task *Task) bool {
+	switch {
+	case task.term == 0 && task.GetConsistency() == onelogv1.Consistency_CONSISTENCY_STALE:
+		return false
+	case s.IsReadyLeader():
+		return s.leader.evaluator.MustEvaluateRead(&task.Task, &s.scratch.Evaluation)
+	default:
+		return s.state.MeetsIntent(&task.Task)
+	}
+}
+
+// lockRead takes a lock step whose records the applied state has. The unlock confirms the term.
+func (s *Shard) lockRead(task *Task, now uint64) {
+	switch task.response = s.leader.evaluator.LockRead(&task.Task, task.response, now, &s.scratch.Evaluation); {
+	case task.response == nil:
+		s.suspendTask(task)
+	case task.response.IntentId != 0:
+		s.finishTask(task, task.response)
+	default:
+		task.LeaveQueues()
+		s.continueRead(task, kv.ReadDone)
+	}
+}
+
+// resumeParked starts the tasks whose locks may be free.
+func (s *Shard) resumeParked() {
+	if !s.IsReadyLeader() {
+		return
+	}
+	participant := s.leader.participant
+	for ready := participant.Locks.TakeReady(); len(ready) > 0; ready = participant.Locks.TakeReady() {
+		for _, waiter := range ready {
+			s.startTask(waiter.Owner.(*Task))
+		}
+	}
+	participant.SendWounds()
+}
+
+// tickTransactions runs on a leader, and reports whether it has a timeout running.
+func (s *Shard) tickTransactions() (isBusy bool) {
+	l := s.leader
+	if l.coordinator == nil {
+		return false
+	}
+	now, locks := s.host.GetElapsedMilli(), l.participant.Locks
+	for _, waiter := range locks.TakeParked(func(waiter *lock.Waiter) bool {
+		task := waiter.Owner.(*Task)
+		return task.hasCallerLeft(now) || s.hasWaitedTooLong(task)
+	}) {
+		if task := waiter.Owner.(*Task); task.hasCallerLeft(now) {
+			s.dropTask(task)
+		} else {
+			s.refuseTask(task, request.ReasonKeyLocked, "an undecided transaction holds a key of the request in shard %d: see onelog status")
+		}
+		isBusy = true
+	}
+	hasDecisions, needsEntry := l.coordinator.Tick()
+	if needsEntry && s.canExpireRecords() {
+		s.ProposeTime()
+	}
+	return l.participant.Tick() || hasDecisions || isBusy || locks.HasParked()
+}

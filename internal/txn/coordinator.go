@@ -1,0 +1,238 @@
+package txn
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Host is the leader of a home shard. A transaction belongs to the Coordinator from BeginAttempt, and from an
+// EndAttempt that returns true, until one call of ResumeTransaction or FinishTransaction.
+type Host interface {
+	Caller
+	// ResumeTransaction evaluates a transaction again. Without votes that begins another attempt.
+	ResumeTransaction(t *Transaction)
+	FinishTransaction(t *Transaction, response *onelogv1.Response)
+	// CancelLockWait reports whether a transaction waited for a lock in its home, and hands it to the Coordinator if so.
+	CancelLockWait(t *Transaction) bool
+	// CountAbort counts an attempt that is repeated.
+	CountAbort()
+}
+
+// Coordinator runs two-phase commit with presumed abort, for one term of one home shard.
+//
+//  1. The home finds no stored result, and begins an attempt with a random ID, which exists only in memory.
+//  2. Each other shard evaluates its part, logs an intent, and votes with its results and the intent's ID.
+//  3. The home evaluates the request again with those results. One entry has its own effects, the stored result and
+//     the decision. The transaction takes effect when that entry commits, and all its keys are locked at that instant.
+//  4. The home replies, and sends the commits. Once all are in the participants' logs, a later entry forgets the decision.
+//
+// A read locks its keys in the other leaders' memory instead, and takes effect when the home reads its own.
+// It is answered once each of those leaders has confirmed that its locks and its term have lasted.
+//
+// Invariants:
+//   - An intent commits only if a committed decision lists its ID. So a repeated prepare cannot apply twice.
+//   - Only the term that has begun an attempt can decide it, and only while the attempt is in attempts.
+//   - An attempt passes from attempts to decisions in the step that proposes its decision. It stays there, in later
+//     terms too, until each listed intent is resolved. So an intent whose attempt a confirmed leader finds in neither aborts.
+//   - A wounded attempt waits for no lock.
+type Coordinator struct {
+	host     Host
+	attempts map[uint64]*Transaction
+	decisionTable
+}
+
+// NewCoordinator returns a coordinator without attempts. The caller must pass it each decision of the applied state.
+func NewCoordinator(host Host) *Coordinator {
+	return &Coordinator{host: host, attempts: map[uint64]*Transaction{}, decisionTable: decisionTable{decisions: map[uint64]*decision{}}}
+}
+
+// BeginAttempt asks the other shards for their votes.
+func (c *Coordinator) BeginAttempt(t *Transaction) {
+	if t.phase != phaseIdle {
+		panic(fmt.Sprintf("attempt %016x is in phase %d at the begin of another", t.attemptID, t.phase))
+	}
+	t.attemptID, t.phase, t.pendingCount, t.isWounded, t.decision = max(rand.Uint64(), 1), phaseVoting, len(t.parts), false, nil
+	c.attempts[t.attemptID] = t
+	for index := range t.parts {
+		t.parts[index].vote = nil
+		c.requestVote(t, &t.parts[index])
+	}
+}
+
+func (c *Coordinator) requestVote(t *Transaction, p *part) {
+	attemptID, stepType := t.attemptID, request.Prepare
+	if t.isRead {
+		stepType = request.Lock
+	}
+	message := newStep(stepType, p.slot, attemptID, 0)
+	message.Operations, message.MaxResultSize = p.operations, p.maxResultSize
+	message.Step.SenderSlot, message.Step.Priority = uint32(t.homeSlot), t.Priority
+	c.host.SendStep(request.ClassParticipant, message, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
+}
+
+func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote *onelogv1.Response) {
+	isCurrent, isValid := c.attempts[attemptID] == t, isValidVote(vote, len(p.operations))
+	if vote.Outcome == request.Unknown || vote.IntentId != 0 && (!isCurrent || !isValid) {
+		c.abortPart(t, p, attemptID, vote.IntentId)
+	}
+	switch requiredSize := vote.Error.GetRequiredResultSize(); {
+	case !isCurrent:
+	case isValid:
+		p.vote = vote
+		if t.pendingCount--; t.pendingCount == 0 {
+			t.phase = phaseVoted
+			c.host.ResumeTransaction(t)
+		}
+	case requiredSize > p.maxResultSize:
+		p.maxResultSize = requiredSize
+		c.requestVote(t, p)
+	case vote.Outcome == request.Unknown && vote.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
+		c.repeatAttempt(t)
+	default:
+		c.abortAttempt(t)
+		c.host.FinishTransaction(t, newParticipantRefusal(p.shard, vote.Error))
+	}
+}
+
+// isValidVote reports whether a shard has evaluated operationCount operations, to whatever outcome.
+func isValidVote(vote *onelogv1.Response, operationCount int) bool {
+	if vote.Outcome == request.Applied {
+		return vote.IntentId != 0 && len(vote.Results) == operationCount
+	}
+	return request.IsStorable(vote) && int(vote.FailedIndex) < operationCount
+}
+
+// newParticipantRefusal hides the other shard's reason, which a client would take for the state of the home.
+func newParticipantRefusal(shard uint32, failure *onelogv1.Error) *onelogv1.Response {
+	reason := request.ReasonParticipantFailed
+	if failure.GetReason() == request.ReasonDiskFull {
+		reason = request.ReasonDiskFull
+	}
+	return request.NewRefusal(0, request.NewRefusalError(reason, fmt.Sprintf("shard %d has not evaluated its part: %s", shard, failure.GetMessage())))
+}
+
+// abortPart only shortens the wait for the participant's query, so it is not repeated.
+func (c *Coordinator) abortPart(t *Transaction, p *part, attemptID, intentID uint64) {
+	stepType := request.Abort
+	if t.isRead {
+		stepType = request.Unlock
+	}
+	c.host.SendStep(request.ClassInternal, newStep(stepType, p.slot, attemptID, intentID), ignoreResponse)
+}
+
+func (c *Coordinator) removeAttempt(t *Transaction) {
+	delete(c.attempts, t.attemptID)
+	t.phase = phaseIdle
+}
+
+// abortAttempt leaves a part without a vote to handleVote.
+func (c *Coordinator) abortAttempt(t *Transaction) {
+	for index := range t.parts {
+		if p := &t.parts[index]; p.vote.GetIntentId() != 0 && t.phase != phaseUnlocking {
+			c.abortPart(t, p, t.attemptID, p.vote.IntentId)
+		}
+	}
+	c.removeAttempt(t)
+}
+
+func (c *Coordinator) repeatAttempt(t *Transaction) {
+	c.host.CountAbort()
+	c.abortAttempt(t)
+	c.host.ResumeTransaction(t)
+}
+
+// YieldIfWounded takes a transaction that is about to wait for a lock in its home, and reports whether it has repeated it instead.
+func (c *Coordinator) YieldIfWounded(t *Transaction) bool {
+	if !t.HasVotes() || !t.isWounded {
+		return false
+	}
+	c.host.CancelLockWait(t)
+	c.repeatAttempt(t)
+	return true
+}
+
+// RecordEvaluation follows the evaluation of a transaction into the entry with entryNumber, which ends the attempt of a write.
+func (c *Coordinator) RecordEvaluation(t *Transaction, entryNumber uint64) {
+	switch {
+	case t.isRead || t.phase == phaseIdle:
+	case t.decision == nil:
+		c.abortAttempt(t)
+	default:
+		c.removeAttempt(t)
+		c.addProposedDecision(t.attemptID, t.decision, entryNumber)
+	}
+}
+
+// EndAttempt precedes the response to a transaction. It returns true if it takes the transaction, which is a read, to check its locks.
+func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (isTaken bool) {
+	switch {
+	case t.phase == phaseIdle:
+		return false
+	case !t.isRead || response.Outcome != request.Applied:
+		c.abortAttempt(t)
+		return false
+	}
+	t.phase, t.pendingCount = phaseUnlocking, len(t.parts)
+	attemptID := t.attemptID
+	onResponse := func(unlocked *onelogv1.Response) {
+		switch {
+		case c.attempts[attemptID] != t:
+		case unlocked.Outcome != request.Applied:
+			c.repeatAttempt(t)
+		case t.pendingCount == 1:
+			c.removeAttempt(t)
+			c.host.FinishTransaction(t, response)
+		default:
+			t.pendingCount--
+		}
+	}
+	for index := range t.parts {
+		p := &t.parts[index]
+		c.host.SendStep(request.ClassInternal, newStep(request.Unlock, p.slot, attemptID, p.vote.IntentId), onResponse)
+	}
+	return true
+}
+
+// AnswerQuery returns the response to a query or a wound. One that aborts an intent of an unknown
+// attempt is valid only once a majority has confirmed the term, which needsConfirmation then demands.
+func (c *Coordinator) AnswerQuery(query *onelogv1.Step) (response *onelogv1.Response, needsConfirmation bool) {
+	response = &onelogv1.Response{Outcome: request.ConditionFailed}
+	if t := c.attempts[query.AttemptId]; t != nil {
+		if query.Type == request.Wound {
+			c.woundAttempt(t)
+		}
+		return response, false
+	}
+	current := c.decisions[query.AttemptId]
+	if current != nil && !current.isApplied {
+		return response, false
+	}
+	response.Outcome = request.Applied
+	if current != nil && current.listsIntent(query) {
+		response.IntentId = query.IntentId
+	}
+	return response, current == nil
+}
+
+// woundAttempt spares an attempt that cannot be waiting for a lock, because that one ends sooner than its abort would.
+func (c *Coordinator) woundAttempt(t *Transaction) {
+	t.isWounded = true
+	// The sender has the only part, or else another one may wait.
+	if t.phase == phaseVoting && len(t.parts) > 1 || t.HasVotes() && c.host.CancelLockWait(t) {
+		c.repeatAttempt(t)
+	}
+}
+
+// Close ends the term, and with it every attempt. It returns the transactions that belong to the Coordinator.
+func (c *Coordinator) Close() (owned []*Transaction) {
+	for _, t := range c.attempts {
+		if !t.HasVotes() {
+			owned = append(owned, t)
+		}
+		c.removeAttempt(t)
+	}
+	return owned
+}

@@ -1,0 +1,112 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/dorellpay/onelog/internal/fifo"
+	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// forgetDelayTicks is how long a finished decision waits for an entry that the shard proposes anyway.
+const forgetDelayTicks = 20
+
+// decision is a commit that some participant may not have logged.
+type decision struct {
+	attemptID uint64
+	parts     []*nodev1.Decision_Part
+	// entryNumber is valid until isApplied.
+	entryNumber uint64
+	isApplied   bool
+	// pendingCount counts the parts whose commit is not acknowledged.
+	pendingCount int
+}
+
+func (d *decision) listsIntent(query *onelogv1.Step) bool {
+	return slices.ContainsFunc(d.parts, func(p *nodev1.Decision_Part) bool { return p.Slot == query.SenderSlot && p.IntentId == query.IntentId })
+}
+
+// commit is the message for one part of a decision.
+type commit struct {
+	decision *decision
+	part     *nodev1.Decision_Part
+}
+
+// decisionTable is the part of a Coordinator that completes commits.
+type decisionTable struct {
+	decisions map[uint64]*decision
+	// proposed is ordered by entry number.
+	proposed fifo.Queue[*decision]
+	// failed are sent again at the next tick.
+	failed []commit
+	// finished has the attempt IDs of the decisions that the log may forget, since finishedTicks.
+	finished      []uint64
+	finishedTicks int
+}
+
+func (t *decisionTable) addDecision(attemptID uint64, logged *nodev1.Decision) *decision {
+	added := &decision{attemptID: attemptID, parts: logged.Parts, pendingCount: len(logged.Parts)}
+	t.decisions[attemptID] = added
+	return added
+}
+
+func (t *decisionTable) addProposedDecision(attemptID uint64, logged *nodev1.Decision, entryNumber uint64) {
+	added := t.addDecision(attemptID, logged)
+	added.entryNumber = entryNumber
+	t.proposed.Push(added)
+}
+
+// InheritDecision takes over a decision of an earlier term.
+func (c *Coordinator) InheritDecision(logged *nodev1.Decision) {
+	c.sendCommits(c.addDecision(logged.AttemptId, logged))
+}
+
+// RetireEntry follows the application of the entry with entryNumber.
+func (c *Coordinator) RetireEntry(entryNumber uint64) {
+	for c.proposed.GetCount() > 0 && c.proposed.Peek().entryNumber <= entryNumber {
+		c.sendCommits(c.proposed.Pop())
+	}
+}
+
+func (c *Coordinator) sendCommits(applied *decision) {
+	applied.isApplied = true
+	for _, part := range applied.parts {
+		c.sendCommit(commit{applied, part})
+	}
+}
+
+func (c *Coordinator) sendCommit(next commit) {
+	d := next.decision
+	message := newStep(request.Commit, uint16(next.part.Slot), d.attemptID, next.part.IntentId)
+	c.host.SendStep(request.ClassInternal, message, func(response *onelogv1.Response) {
+		if response.Outcome != request.Applied {
+			c.failed = append(c.failed, next)
+		} else if d.pendingCount--; d.pendingCount == 0 {
+			delete(c.decisions, d.attemptID)
+			c.finished = append(c.finished, d.attemptID)
+		}
+	})
+}
+
+// GetDecisionCount returns the number of decisions, proposed ones included, that some participant may not have logged.
+func (c *Coordinator) GetDecisionCount() int { return len(c.decisions) }
+
+// TakeFinished returns the attempt IDs of the decisions that the open entry should forget. The next call of any method may overwrite them.
+func (c *Coordinator) TakeFinished() (attemptIDs []uint64) {
+	attemptIDs, c.finished, c.finishedTicks = c.finished, c.finished[:0], 0
+	return attemptIDs
+}
+
+// Tick repeats the commits that have failed. needsEntry asks for an entry, even without a request, that calls TakeFinished.
+func (c *Coordinator) Tick() (isBusy, needsEntry bool) {
+	failed := c.failed
+	c.failed = nil
+	for _, next := range failed {
+		c.sendCommit(next)
+	}
+	if len(c.finished) > 0 {
+		c.finishedTicks++
+	}
+	return len(c.decisions)+len(c.finished) > 0, c.finishedTicks > forgetDelayTicks
+}

@@ -1,0 +1,150 @@
+// Package txn commits transactions across shards. It does no I/O and is not concurrent: the leader of a shard has one
+// Coordinator for the transactions whose home it is, and one Participant for its parts of the others.
+// Package kv evaluates the parts, and package lock orders their conflicts.
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// CallTimeout bounds one step, with the search for the recipient's leader and the wait for its locks.
+	CallTimeout = time.Second
+	// MaxWaitMs is the time after its arrival from which a request starts no attempt, and waits for no lock.
+	MaxWaitMs = 2000
+)
+
+// Caller sends steps, under the rules of shard.Call.
+type Caller interface {
+	SendStep(class request.Class, message *onelogv1.Request, onResponse func(*onelogv1.Response))
+}
+
+// phase is the progress of a transaction's current attempt.
+type phase uint8
+
+const (
+	// phaseIdle has no attempt, or one whose decision is proposed.
+	phaseIdle phase = iota
+	phaseVoting
+	// phaseVoted lasts while the home evaluates its own operations, or waits for that.
+	phaseVoted
+	// phaseUnlocking checks that the locks of a read have lasted.
+	phaseUnlocking
+)
+
+// part is the operations of a transaction in one shard other than its home.
+type part struct {
+	shard         uint32
+	slot          uint16
+	operations    []*onelogv1.Operation
+	maxResultSize uint32
+	// vote is nil until the shard has evaluated the operations in the current attempt.
+	vote *onelogv1.Response
+}
+
+// route locates an operation in Transaction.parts.
+type route struct {
+	// partNumber is 0 for an operation of the home, and otherwise 1 more than an index.
+	partNumber, position uint8
+}
+
+// Transaction is a request with operations in other shards than that of its first, which is its home.
+type Transaction struct {
+	// Owner is the request, for the Host.
+	Owner any
+	// Priority is set before the first attempt, and later ones keep it.
+	Priority uint64
+	homeSlot uint16
+	isRead   bool
+	parts    []part
+	// routes is parallel to the request's operations.
+	routes []route
+
+	attemptID uint64
+	phase     phase
+	// pendingCount counts the steps of this phase that have no response.
+	pendingCount int
+	// isWounded is set if a request of higher priority waits for the attempt.
+	isWounded bool
+	decision  *nodev1.Decision
+}
+
+// New returns a transaction in which every operation of message belongs to the home, until AddOperation.
+func New(message *onelogv1.Request, homeSlot uint16) *Transaction {
+	return &Transaction{homeSlot: homeSlot, isRead: request.IsRead(message), routes: make([]route, len(message.Operations))}
+}
+
+// AddOperation assigns the operation at index to another shard. The indexes of the calls ascend.
+func (t *Transaction) AddOperation(index int, operation *onelogv1.Operation, slot uint16, shardCount uint32) {
+	shard := keyspace.GetShard(slot, shardCount)
+	partIndex := slices.IndexFunc(t.parts, func(other part) bool { return other.shard == shard })
+	if partIndex < 0 {
+		partIndex, t.parts = len(t.parts), append(t.parts, part{shard: shard, slot: slot})
+	}
+	p := &t.parts[partIndex]
+	t.routes[index], p.operations = route{uint8(partIndex + 1), uint8(len(p.operations))}, append(p.operations, operation)
+}
+
+// HasVotes reports whether every other shard has evaluated its part in the current attempt.
+func (t *Transaction) HasVotes() bool { return t.phase == phaseVoted }
+
+// GetAttemptID returns the ID of the current attempt.
+func (t *Transaction) GetAttemptID() uint64 { return t.attemptID }
+
+// GetVote returns what another shard has answered to the operation at index: its result, or the response that ends the
+// transaction. Both are nil if a later operation of that shard has failed.
+func (t *Transaction) GetVote(index int) (result *onelogv1.Result, failure *onelogv1.Response) {
+	if !t.HasVotes() {
+		panic("a transaction is evaluated without its votes")
+	}
+	route := t.routes[index]
+	switch vote := t.parts[route.partNumber-1].vote; {
+	case vote.Outcome == request.Applied:
+		return vote.Results[route.position], nil
+	case vote.FailedIndex == uint32(route.position):
+		return nil, &onelogv1.Response{Outcome: vote.Outcome, Results: vote.Results, Error: vote.Error}
+	default:
+		return nil, nil
+	}
+}
+
+// GetVoteBytes returns the size of the values in the votes so far.
+func (t *Transaction) GetVoteBytes() (size int) {
+	for index := range t.parts {
+		for _, result := range t.parts[index].vote.GetResults() {
+			size += len(result.Value)
+		}
+	}
+	return size
+}
+
+// Decide returns the decision, without its attempt ID, that the open entry gets with the effects of the home.
+func (t *Transaction) Decide() *nodev1.Decision {
+	t.decision = &nodev1.Decision{HomeSlot: uint32(t.homeSlot), Parts: make([]*nodev1.Decision_Part, len(t.parts))}
+	for index := range t.parts {
+		p := &t.parts[index]
+		if !t.HasVotes() || p.vote.IntentId == 0 {
+			panic("a transaction commits without an intent of each part")
+		}
+		t.decision.Parts[index] = &nodev1.Decision_Part{Slot: uint32(p.slot), IntentId: p.vote.IntentId}
+	}
+	return t.decision
+}
+
+func newStep(stepType onelogv1.Step_Type, slot uint16, attemptID, intentID uint64) *onelogv1.Request {
+	// One allocation serves both.
+	message := &struct {
+		request onelogv1.Request
+		step    onelogv1.Step
+	}{step: onelogv1.Step{Type: stepType, Slot: uint32(slot), AttemptId: attemptID, IntentId: intentID}}
+	message.request.Step = &message.step
+	return &message.request
+}
+
+func ignoreResponse(*onelogv1.Response) {}
