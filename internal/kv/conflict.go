@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 
@@ -120,12 +121,31 @@ func (t *Task) listClaims(scratch *Scratch) {
 }
 
 func (t *Task) newClaim(index int, operation *onelogv1.Operation, record keyspace.Record) lock.Claim {
-	// Nobody may find a record expired before the outcome of an intent that has read it.
-	isProtected := t.Request.Step.GetType() == request.Prepare && (record.ExpiresAt != 0 || len(record.Extension) > 0)
-	if request.IsReadOperation(operation) && !isProtected {
+	// Nobody may find a record expired before the outcome of an intent that has read it, and the engine may drop it meanwhile.
+	canExpire := record.ExpiresAt != 0 || len(record.Extension) > 0
+	switch {
+	case request.IsReadOperation(operation) && (!canExpire || t.Request.Step.GetType() != request.Prepare):
 		return lock.Claim{Key: operation.Key, Mode: lock.Shared}
+	case operation.Type != request.Increment || !t.lookups[index].omitsResult || canExpire:
+	case record.Version == 0 && (operation.TtlMs != 0 || operation.Condition != onelogv1.Condition_CONDITION_NONE):
+		// The result depends on which increment creates the key.
+	default:
+		if counter, err := parseCounter(record); err == nil {
+			return newEscrowClaim(operation.Key, counter, operation.Delta, operation.Min, operation.Max)
+		}
 	}
 	return lock.Claim{Key: operation.Key, Mode: lock.Exclusive}
+}
+
+func newEscrowClaim(key []byte, counter, delta int64, minimum, maximum *int64) lock.Claim {
+	increment := lock.Increment{Counter: counter, Delta: delta, Min: math.MinInt64, Max: math.MaxInt64}
+	if minimum != nil {
+		increment.Min = *minimum
+	}
+	if maximum != nil {
+		increment.Max = *maximum
+	}
+	return lock.Claim{Key: key, Mode: lock.Escrow, Increment: increment}
 }
 
 // mergeClaim adds claim to claims, which have distinct keys, and returns its index.

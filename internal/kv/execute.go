@@ -192,16 +192,21 @@ func checkCondition(operation *onelogv1.Operation, current keyspace.Record) bool
 	}
 }
 
+// parseCounter returns 0 for an absent record.
+func parseCounter(record keyspace.Record) (int64, error) {
+	if record.Version == 0 {
+		return 0, nil
+	}
+	return strconv.ParseInt(aliasString(record.Value), 10, 64)
+}
+
 func executeIncrement(
 	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result,
 ) (keyspace.Record, *onelogv1.Response) {
-	var counter int64
-	if current.Version != 0 {
-		var err error
-		if counter, err = strconv.ParseInt(string(current.Value), 10, 64); err != nil {
-			return keyspace.Record{}, NewRefusal(onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER,
-				fmt.Sprintf("the value (%d bytes) is not a signed 64-bit decimal integer", len(current.Value)))
-		}
+	counter, err := parseCounter(current)
+	if err != nil {
+		return keyspace.Record{}, NewRefusal(onelogv1.ErrorCode_ERROR_CODE_NOT_INTEGER,
+			fmt.Sprintf("the value (%d bytes) is not a signed 64-bit decimal integer", len(current.Value)))
 	}
 	sum := counter + operation.Delta
 	if (sum > counter) != (operation.Delta > 0) {

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,10 +31,14 @@ func (e *Evaluator) inheritIntents() {
 }
 
 func decodeClaim(write *nodev1.Intent_Write) lock.Claim {
-	if write.Mode == nodev1.Intent_MODE_SHARED {
+	switch write.Mode {
+	case nodev1.Intent_MODE_SHARED:
 		return lock.Claim{Key: write.Key, Mode: lock.Shared}
+	case nodev1.Intent_MODE_ESCROW:
+		return newEscrowClaim(write.Key, 0, write.Delta, write.Min, write.Max)
+	default:
+		return lock.Claim{Key: write.Key, Mode: lock.Exclusive}
 	}
-	return lock.Claim{Key: write.Key, Mode: lock.Exclusive}
 }
 
 // newHolder returns the holder of a step's admitted claims, which scratch has.
@@ -91,6 +96,9 @@ func (e *Evaluator) logIntent(task *Task, scratch *Scratch) uint64 {
 		claim, write := &scratch.claims[scratch.claimIndexes[index]], scratch.intentWrites[index]
 		*write = nodev1.Intent_Write{Key: claim.Key, Mode: nodev1.Intent_MODE_SHARED}
 		switch {
+		case claim.Mode == lock.Escrow:
+			write.Mode, write.OperationType, changes = nodev1.Intent_MODE_ESCROW, uint32(operation.Type), changes[1:]
+			write.Delta, write.Min, write.Max = operation.Delta, operation.Min, operation.Max
 		case !request.IsReadOperation(operation):
 			start := len(scratch.record)
 			scratch.record = keyspace.AppendRecord(scratch.record, changes[0].record)
@@ -108,7 +116,7 @@ func (e *Evaluator) logIntent(task *Task, scratch *Scratch) uint64 {
 	holder.IsLogged, holder.Size = true, storedOverhead+len(e.entry)-start
 	e.locks.Grant(holder)
 	for _, write := range intent.Writes {
-		write.Key, write.Record = nil, nil
+		*write = nodev1.Intent_Write{}
 	}
 	return holder.IntentID
 }
@@ -180,7 +188,7 @@ func newCommitTask(intent *nodev1.Intent, timerSlot uint16) *commitTask {
 	task.allocateLookups()
 	for index, write := range task.writes {
 		task.request.Operations[index] = &onelogv1.Operation{Type: onelogv1.OperationType(write.OperationType), Key: write.Key, Delta: write.Delta}
-		task.lookups[index] = lookup{name: lookupData, slot: keyspace.GetSlot(write.Key), isBlind: true}
+		task.lookups[index] = lookup{name: lookupData, slot: keyspace.GetSlot(write.Key), isBlind: write.Mode != nodev1.Intent_MODE_ESCROW}
 	}
 	return task
 }
@@ -194,15 +202,35 @@ func (e *Evaluator) commitIntent(task *commitTask, now uint64, scratch *Scratch)
 	e.entry = appendAttemptEffect(e.entry, tagResolution, task.attemptID)
 	scratch.writes = scratch.writes[:0]
 	for index, logged := range task.writes {
-		record, err := keyspace.DecodeRecord(logged.Record)
+		record, err := CommitWrite(logged, scratch.records[index], e.lastVersion+1)
 		if err != nil {
-			panic(fmt.Sprintf("decode record of %d bytes in attempt %016x: %v", len(logged.Record), task.attemptID, err))
+			panic(fmt.Sprintf("commit write %d of attempt %016x: %v", index, task.attemptID, err))
 		}
+		e.lastVersion = max(e.lastVersion, record.Version)
 		scratch.writes = append(scratch.writes, write{operationIndex: index, record: record})
 	}
 	e.beginRequest(task.attemptID)
 	e.logWrites(&task.Task, scratch)
 	return true
+}
+
+// CommitWrite returns the record that the commit of a write with an operation type stores. An
+// increment in escrow needs the current record of its key, and the shard's next version.
+func CommitWrite(logged *nodev1.Intent_Write, current keyspace.Record, nextVersion uint64) (keyspace.Record, error) {
+	if logged.Mode != nodev1.Intent_MODE_ESCROW {
+		return keyspace.DecodeRecord(logged.Record)
+	}
+	if current.ExpiresAt != 0 {
+		// It had expired at the prepare, whose leader had already dropped it.
+		current = keyspace.Record{}
+	}
+	var result onelogv1.Result
+	next, failure := executeIncrement(&onelogv1.Operation{Delta: logged.Delta}, current, requestTime{}, &result)
+	if failure != nil {
+		return next, errors.New(failure.Error.Message)
+	}
+	next.Version = nextVersion
+	return next, nil
 }
 
 // logDecision commits the attempt of a transaction whose operations have all succeeded.

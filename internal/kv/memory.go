@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -135,7 +134,7 @@ func (t *Task) endsExecution(index int, record keyspace.Record, readBytes *int) 
 		*readBytes += len(record.Value)
 		return *readBytes > maxResultBytes
 	case request.Increment:
-		_, err := strconv.ParseInt(aliasString(record.Value), 10, 64)
+		_, err := parseCounter(record)
 		return err != nil
 	default:
 		return !checkCondition(operation, record)

@@ -130,7 +130,9 @@ func runSeed(t *testing.T, seed uint64) result {
 	random := rand.New(rand.NewPCG(seed, 0))
 	outcome := runSimulation(t, drawOptions(seed, random), func(s *simulation) {
 		defer s.startLoadSchedule()()
+		load := s.startTransactions(4, 3, 8*s.options.workload.MeanInterval)
 		s.runFaultSchedule(random)
+		load.healAndCheck()
 	})
 	require.Positive(t, outcome.report.AcknowledgedWriteCount)
 	return outcome

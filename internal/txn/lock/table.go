@@ -16,6 +16,8 @@ type Mode uint8
 const (
 	// Shared reads the key.
 	Shared Mode = iota
+	// Escrow increments a counter, and reveals nothing of it but whether its bounds hold.
+	Escrow
 	// Exclusive excludes every other claim.
 	Exclusive
 )
@@ -24,6 +26,8 @@ const (
 type Claim struct {
 	Key  []byte
 	Mode Mode
+	// Increment is valid with Escrow.
+	Increment Increment
 
 	// These are set while the claim is granted. index is its position in lock.claims.
 	holder *Holder
@@ -54,6 +58,7 @@ type keyLock struct {
 	// mode is that of all claims.
 	mode   Mode
 	claims []*Claim
+	escrow escrow
 	// waiters is ordered by priority. Its first element has not left.
 	waiters []*Waiter
 	// grantedAt is the Table.clock at which claims last ceased to be empty. changedAt is that of the last event that can end a wait.
@@ -132,7 +137,7 @@ func (t *Table) MayChangeRange(covers func(key string) bool) bool {
 }
 
 func (l *keyLock) conflictsWith(claim *Claim) bool {
-	return len(l.claims) > 0 && (claim.Mode != l.mode || claim.Mode == Exclusive)
+	return len(l.claims) > 0 && (claim.Mode != l.mode || claim.Mode == Exclusive || claim.Mode == Escrow && !l.escrow.decidesIncrement(&claim.Increment))
 }
 
 func (t *Table) ensureLock(key []byte) *keyLock {
@@ -163,10 +168,13 @@ func (t *Table) Grant(holder *Holder) {
 		lock := t.ensureLock(claim.Key)
 		if len(lock.claims) == 0 {
 			t.clock++
-			lock.mode, lock.grantedAt = claim.Mode, t.clock
+			lock.mode, lock.escrow, lock.grantedAt = claim.Mode, escrow{}, t.clock
 		} else if claim.Mode != lock.mode || claim.Mode == Exclusive {
 			panic(fmt.Sprintf("attempt %016x claims a key in mode %d, which %d others hold in mode %d",
 				holder.AttemptID, claim.Mode, len(lock.claims), lock.mode))
+		}
+		if claim.Mode == Escrow {
+			lock.escrow.addIncrement(&claim.Increment)
 		}
 		claim.Key, claim.holder, claim.lock, claim.index = nil, holder, lock, len(lock.claims)
 		lock.claims = append(lock.claims, claim)
@@ -188,6 +196,9 @@ func (t *Table) Release(holder *Holder, entryNumber uint64) {
 		moved := lock.claims[lastIndex]
 		lock.claims[claim.index], moved.index = moved, claim.index
 		lock.claims[lastIndex], lock.claims = nil, lock.claims[:lastIndex]
+		if claim.Mode == Escrow {
+			lock.escrow.removeIncrement(&claim.Increment)
+		}
 		if claim.Mode != Shared {
 			lock.releaseCount++
 			t.releases.Push(release{lock, entryNumber})

@@ -29,6 +29,8 @@ const (
 	Intent_MODE_SHARED Intent_Mode = 0
 	// The commit stores record, or deletes the key if that is empty.
 	Intent_MODE_EXCLUSIVE Intent_Mode = 1
+	// The commit adds delta to the counter as it is then, and gives it a new version. That record has no expiry.
+	Intent_MODE_ESCROW Intent_Mode = 2
 	// A get or check that excludes other reads, because its record can expire or the intent also writes it.
 	Intent_MODE_EXCLUSIVE_READ Intent_Mode = 3
 )
@@ -38,11 +40,13 @@ var (
 	Intent_Mode_name = map[int32]string{
 		0: "MODE_SHARED",
 		1: "MODE_EXCLUSIVE",
+		2: "MODE_ESCROW",
 		3: "MODE_EXCLUSIVE_READ",
 	}
 	Intent_Mode_value = map[string]int32{
 		"MODE_SHARED":         0,
 		"MODE_EXCLUSIVE":      1,
+		"MODE_ESCROW":         2,
 		"MODE_EXCLUSIVE_READ": 3,
 	}
 )
@@ -410,6 +414,9 @@ type Intent_Write struct {
 	OperationType uint32 `protobuf:"varint,3,opt,name=operation_type,json=operationType,proto3" json:"operation_type,omitempty"`
 	Delta         int64  `protobuf:"zigzag64,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	Record        []byte `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	// The bounds of an increment in escrow.
+	Min           *int64 `protobuf:"zigzag64,6,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max           *int64 `protobuf:"zigzag64,7,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +486,20 @@ func (x *Intent_Write) GetRecord() []byte {
 	return nil
 }
 
+func (x *Intent_Write) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *Intent_Write) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 type Decision_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the first key of the intent.
@@ -536,23 +557,28 @@ var File_onelog_node_v1_effect_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\n" +
-	"\x1bonelog/node/v1/effect.proto\x12\x0eonelog.node.v1\"\x98\x03\n" +
+	"\x1bonelog/node/v1/effect.proto\x12\x0eonelog.node.v1\"\xe7\x03\n" +
 	"\x06Intent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x1b\n" +
 	"\thome_slot\x18\x03 \x01(\rR\bhomeSlot\x12$\n" +
 	"\x0eprepared_at_ms\x18\x04 \x01(\x04R\fpreparedAtMs\x124\n" +
-	"\x06writes\x18\x05 \x03(\v2\x1c.onelog.node.v1.Intent.WriteR\x06writes\x1a\x9f\x01\n" +
+	"\x06writes\x18\x05 \x03(\v2\x1c.onelog.node.v1.Intent.WriteR\x06writes\x1a\xdd\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1b.onelog.node.v1.Intent.ModeR\x04mode\x12%\n" +
 	"\x0eoperation_type\x18\x03 \x01(\rR\roperationType\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x16\n" +
-	"\x06record\x18\x05 \x01(\fR\x06record\"D\n" +
+	"\x06record\x18\x05 \x01(\fR\x06record\x12\x15\n" +
+	"\x03min\x18\x06 \x01(\x12H\x00R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\a \x01(\x12H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x04_minB\x06\n" +
+	"\x04_max\"U\n" +
 	"\x04Mode\x12\x0f\n" +
 	"\vMODE_SHARED\x10\x00\x12\x12\n" +
-	"\x0eMODE_EXCLUSIVE\x10\x01\x12\x17\n" +
+	"\x0eMODE_EXCLUSIVE\x10\x01\x12\x0f\n" +
+	"\vMODE_ESCROW\x10\x02\x12\x17\n" +
 	"\x13MODE_EXCLUSIVE_READ\x10\x03\"\xb4\x01\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
@@ -620,6 +646,7 @@ func file_onelog_node_v1_effect_proto_init() {
 	if File_onelog_node_v1_effect_proto != nil {
 		return
 	}
+	file_onelog_node_v1_effect_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
