@@ -101,7 +101,7 @@ func (e *Evaluator) logErasure(tag byte, partitionKey []byte) {
 }
 
 // eraseResult returns the value of an idempotency record without anything that the response has of a record. It
-// keeps the fingerprint, the outcome, the error code and the number of results. It returns nil if that is all it has.
+// keeps the fingerprint, the outcome, the error code and the number of results.
 func eraseResult(value []byte) []byte {
 	var stored onelogv1.Response
 	if len(value) < fingerprintSize || stored.UnmarshalVTUnsafe(value[fingerprintSize:]) != nil {
@@ -116,8 +116,5 @@ func eraseResult(value []byte) []byte {
 	}
 	encoded := make([]byte, fingerprintSize)
 	copy(encoded, value)
-	if encoded = appendResponse(encoded, erased); bytes.Equal(encoded, value) {
-		return nil
-	}
-	return encoded
+	return appendResponse(encoded, erased)
 }

@@ -79,7 +79,7 @@ func (s *erasureStep) scanPartition(view RecordWalker, shardTime shardtime.Time)
 			return false
 		}
 		readSize += len(key) + len(encoded)
-		if next, isChanged := EraseRecord(s.position.partitionKey, key, encoded); isChanged {
+		if next, isChanged := eraseRecord(s.position.partitionKey, key, encoded); isChanged {
 			s.changes, changedSize = append(s.changes, [2][]byte{bytes.Clone(key), next}), changedSize+len(key)+len(next)
 		}
 		return true
@@ -93,8 +93,8 @@ func (s *erasureStep) scanPartition(view RecordWalker, shardTime shardtime.Time)
 	return err
 }
 
-// EraseRecord returns what the erasure of a partition leaves of the record under an engine key, if it changes that.
-func EraseRecord(partitionKey, key, encoded []byte) (next []byte, isChanged bool) {
+// eraseRecord returns what the erasure of a partition leaves of the record under an engine key, if it changes that.
+func eraseRecord(partitionKey, key, encoded []byte) (next []byte, isChanged bool) {
 	switch keyspace.GetKind(key) {
 	case keyspace.KindData:
 		return nil, bytes.Equal(keyspace.GetPartitionKey(key[keyspace.PrefixSize:]), partitionKey)
@@ -105,7 +105,8 @@ func EraseRecord(partitionKey, key, encoded []byte) (next []byte, isChanged bool
 	if err != nil || !bytes.HasPrefix(key, appendResultKey(nil, keyspace.GetSlot(partitionKey), partitionKey, nil)) {
 		return nil, false
 	}
-	if record.Value = eraseResult(record.Value); record.Value == nil {
+	stored := record.Value
+	if record.Value = eraseResult(stored); bytes.Equal(record.Value, stored) {
 		return nil, false
 	}
 	// The engine takes the version with the latest expiry for the newest. The end of the retention stays: see evaluateIdempotent.

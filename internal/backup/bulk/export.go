@@ -11,7 +11,9 @@ import (
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
@@ -105,9 +107,18 @@ func (e *Exporter) copyToScratch(ctx context.Context, admin *cluster.Client, opt
 		}
 	}
 	_, e.summary.CutTime, err = backup.CopyAtCut(ctx, admin, options.Scratch, backup.CopyOptions{KeepsKey: keepsKey, OnProgress: options.OnProgress})
-	cutTime := e.summary.CutTime
+	cutTime, cut := e.summary.CutTime, kv.NewCut()
+	for shardID := uint32(1); err == nil && int(shardID) < len(admin.GetTopology().Shards); shardID++ {
+		var state *nodev1.AppliedState
+		if state, err = options.Scratch.ReadState(ctx, shardID); err == nil {
+			cut.AddShard(shardID, state)
+		}
+	}
 	return func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
-		if err := options.Scratch.VisitRecords(ctx, shardID, cutTime, e.writeVersionCounter, visit); err != nil {
+		readStored := func(visit kv.RecordVisitor) error {
+			return options.Scratch.VisitRecords(ctx, shardID, cutTime, e.writeVersionCounter, visit)
+		}
+		if err := cut.VisitRecords(shardID, backup.VersionGap, readStored, visit); err != nil {
 			return err
 		}
 		return options.Scratch.FS.Remove(options.Scratch.GetShardPath(shardID))
