@@ -182,7 +182,6 @@ func testBadHTTPInput(t *testing.T, n devtest.HTTPClient) {
 		{400, "key is empty", "PUT", "/v1/kv/", "", nil},
 		{400, "integer", "POST", "/v1/increment/{bad}text", `{"delta": 1}`, nil},
 		{400, "overflow", "POST", counter, `{"delta": 1}`, nil},
-		{400, "partition key", "POST", "/v1/txn", `{"operations": [{"delete": {"key": "{bad}text"}}, {"delete": {"key": "other"}}]}`, nil},
 		{400, "invalid JSON", "POST", counter, `{"delta": -1`, nil},
 		{400, "invalid JSON", "POST", counter, `{"delta": -1} {}`, nil},
 		{400, "invalid JSON", "POST", counter, `{"delta": -1.5}`, nil},

@@ -41,7 +41,7 @@ var onExpiryMutations = []mutation{
 	},
 	{
 		name:         "on_expiry_is_not_retried",
-		replacements: []replacement{{"internal/kv/timer.go", "if isBlocked {", "if false {"}},
+		replacements: []replacement{{"internal/kv/timer.go", "if retryIntervalMs != 0 {", "if false {"}},
 		tests:        []testName{{"internal/kv", "TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply"}},
 	},
 	{

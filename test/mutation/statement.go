@@ -23,7 +23,7 @@ var statementMutations = []mutation{
 	},
 	{
 		name:         "append_replaces_record_of_its_request",
-		replacements: []replacement{{"internal/kv/append.go", "|| isNamed {", "|| isNamed && false {"}},
+		replacements: []replacement{{"internal/kv/append.go", "|| isNamed ||", "|| isNamed && false ||"}},
 		tests:        []testName{{"internal/kv", "TestAppend_SkipsKeysThatItsRequestNames"}},
 	},
 	{
