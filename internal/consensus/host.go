@@ -67,6 +67,8 @@ type StateMachine interface {
 	// ApplyEntry applies the data of the committed entry at the applied index. It is never empty.
 	// Between BeginProposals and EndLeadership these are the replica's own proposals, in order.
 	ApplyEntry(data []byte) error
+	// PrefetchEntries precedes ApplyEntry, and only loads memory into the CPU cache.
+	PrefetchEntries(entries []*raftpb.Entry)
 	// FinishApply follows a run of applied entries.
 	FinishApply()
 	// ResumeWork runs in each Process, after the state of the replica may have changed.

@@ -94,7 +94,11 @@ func (g *Group) ApplyCommitted() {
 }
 
 func (g *Group) applyEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
+	for index, entry := range entries {
+		// A leader has evaluated the entries a moment ago.
+		if g.leader == nil && index%prefetchCount == 0 {
+			g.machine.PrefetchEntries(entries[index:min(index+prefetchCount, len(entries))])
+		}
 		if err := g.applyEntry(entry.GetIndex(), entry.GetTerm(), entry.GetType(), entry.Data); err != nil {
 			g.host.ReportDamage(err)
 			g.active = false

@@ -1,5 +1,7 @@
 package consensus
 
+import "go.etcd.io/raft/v3/raftpb"
+
 type testOutcome string
 
 const (
@@ -21,15 +23,16 @@ type testRead struct {
 // passiveMachine implements the methods of StateMachine that the tests do not need.
 type passiveMachine struct{}
 
-func (passiveMachine) FinishApply()                   {}
-func (passiveMachine) ResumeWork()                    {}
-func (passiveMachine) HandleDeactivation()            {}
-func (passiveMachine) BeginLeadership()               {}
-func (passiveMachine) BeginProposals()                {}
-func (passiveMachine) FlushProposal()                 {}
-func (passiveMachine) NeedsReadIndex() bool           { return false }
-func (passiveMachine) RecordReadIndexRequest(uint64)  {}
-func (passiveMachine) HandleReadIndex(uint64, uint64) {}
+func (passiveMachine) FinishApply()                    {}
+func (passiveMachine) PrefetchEntries([]*raftpb.Entry) {}
+func (passiveMachine) ResumeWork()                     {}
+func (passiveMachine) HandleDeactivation()             {}
+func (passiveMachine) BeginLeadership()                {}
+func (passiveMachine) BeginProposals()                 {}
+func (passiveMachine) FlushProposal()                  {}
+func (passiveMachine) NeedsReadIndex() bool            { return false }
+func (passiveMachine) RecordReadIndexRequest(uint64)   {}
+func (passiveMachine) HandleReadIndex(uint64, uint64)  {}
 
 // testRegister is a StateMachine whose state is the data of the last entry.
 type testRegister struct {

@@ -231,7 +231,10 @@ func (g *Group) finishRecord(record *sentRecord, isRefused bool) {
 // HandleBatch processes a KindStreamBatch that arrived over link.
 func (s *StreamSet) HandleBatch(link Link, m *wire.Message) error {
 	batch := receivedBatch{link: link, acknowledgement: wire.Message{Kind: wire.KindStreamAcknowledgement, Shard: m.Shard, From: m.From, Index: m.Index}}
-	for decoder := wire.NewDecoder(m.Context); decoder.Len() > 0; {
+	for decoder, index := wire.NewDecoder(m.Context), 0; decoder.Len() > 0; index++ {
+		if index%prefetchCount == 0 {
+			s.prefetchGroups(decoder)
+		}
 		record := decoder.ReadStreamRecord()
 		if err := decoder.Err(); err != nil {
 			// Position 0 acknowledges nothing.

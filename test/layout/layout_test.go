@@ -15,7 +15,7 @@ const modulePrefix = "github.com/dorellpay/onelog/"
 // layers lists the packages under internal from the bottom up. A package imports only from
 // its own layer and lower ones. The longest matching directory decides.
 var layers = [][]string{
-	{"admission", "budget", "clock", "fifo", "format", "keyspace", "leaders", "network", "priority", "request", "retry", "shardtime", "wakeup", "wire"},
+	{"admission", "budget", "clock", "fifo", "format", "keyspace", "leaders", "network", "prefetch", "priority", "request", "retry", "shardtime", "wakeup", "wire"},
 	{"eventloop", "discovery", "jsonapi", "router", "rpc", "server/security"},
 	{"storage", "txn"},
 	{"kv", "snapshot", "transport"},

@@ -58,6 +58,7 @@ func (x *logIndex) getAge(s *segment) int64 {
 func (x *logIndex) applyFrame(frame []byte, records []record) error {
 	active := x.getActiveSegment()
 	x.frameNumber++
+	x.prefetchShards(records)
 	for i := range records {
 		if err := x.applyRecord(&records[i], frame, active); err != nil {
 			return err

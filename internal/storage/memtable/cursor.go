@@ -44,6 +44,7 @@ func listReferences(slots []uint64, count int) []uint32 {
 func (a arena) sortReferences(references []uint32) []uint32 {
 	items := make([]sortItem, len(references))
 	for i, reference := range references {
+		a.prefetchHead(references[min(i+prefetchDistance, len(references)-1)])
 		key := getKey(a.getEntry(reference))
 		items[i] = sortItem{getDigit(key, 0), reference, uint32(len(key))}
 	}
@@ -64,7 +65,10 @@ func (c *Cursor) GetEntry() (key, value []byte) {
 }
 
 // Advance moves to the next key. GetCount must be positive.
-func (c *Cursor) Advance() { c.references = c.references[1:] }
+func (c *Cursor) Advance() {
+	c.references = c.references[1:]
+	c.chunks.prefetchAhead(c.references)
+}
 
 // GetLastEntry returns the highest remaining key and its value. GetCount must be positive.
 func (c *Cursor) GetLastEntry() (key, value []byte) {

@@ -98,7 +98,10 @@ func (t *Table) Put(key, value []byte) {
 // ListEntries yields the keys and values in no order. The table must not change meanwhile.
 func (t *Table) ListEntries() iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for _, slot := range t.slots {
+		for index, slot := range t.slots {
+			if ahead := t.slots[(index+2*prefetchDistance)&(len(t.slots)-1)]; ahead != 0 {
+				t.chunks.prefetchHead(uint32(ahead))
+			}
 			if slot == 0 {
 				continue
 			}
