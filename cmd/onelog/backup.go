@@ -9,10 +9,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
 )
 
 func init() { rootCommand.AddCommand(newBackupCommand()) }
@@ -29,15 +31,36 @@ type backupSummary struct {
 	CutTime time.Time `json:"cut_time,omitzero"`
 	// IncompleteShards may lack acknowledged writes.
 	IncompleteShards []uint32 `json:"incomplete_shards,omitempty"`
+	IsEncrypted      bool     `json:"is_encrypted"`
+	// RestorePoints has the periods in which the location has restore points.
+	RestorePoints []pointRange `json:"restore_points,omitempty"`
+}
+
+type pointRange struct {
+	FirstTime time.Time `json:"first_time"`
+	LastTime  time.Time `json:"last_time"`
+}
+
+// listPointRanges joins the spans that no gap separates.
+func listPointRanges(spans []archive.Span) (ranges []pointRange) {
+	for index, span := range spans {
+		if index > 0 && !span.First.FollowsGap && !span.First.CutTime.Before(spans[index-1].Last.CutTime) {
+			ranges[len(ranges)-1].LastTime = span.Last.CutTime
+		} else if !span.First.CutTime.IsZero() {
+			ranges = append(ranges, pointRange{span.First.CutTime, span.Last.CutTime})
+		}
+	}
+	return ranges
 }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup DIRECTORY",
-		Short: "Copy a running cluster to a new or empty directory",
-		Long: `Copy every shard from its leader, with versions, TTLs and idempotency records.
+		Use:   "backup DESTINATION",
+		Short: "Copy a running cluster to a new or empty directory or bucket prefix",
+		Long: `Copy every shard, compressed, with versions, TTLs and idempotency records.
 All shards are at one instant near the end of the backup, while writes go on.
 After an interruption, the same command resumes.
+` + locationHelp + `
 
 With --from-survivors, a shard without a leader is copied from its most recent running replica.
 It then lacks the acknowledged writes that only the other replicas have. With that flag, and
@@ -45,24 +68,36 @@ until a rolling upgrade is complete, each shard is copied at its own moment, and
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)
-	check := command.Flags().Bool("check", false, "verify the checksums of an existing backup instead; needs no cluster")
+	check := command.Flags().Bool("check", false, "verify the checksums of an existing backup or archive instead, and list its restore points; needs no cluster")
 	isFromSurvivors := command.Flags().Bool("from-survivors", false, "also copy the shards without a majority, which may lack acknowledged writes")
-	getSourceOptions := addSourceFlags(command)
+	location := newLocationFlags(command)
+	location.addRecipientFlag()
+	getSourceOptions := addSourceFlags(command, location)
 	command.MarkFlagsMutuallyExclusive("check", "from-survivors")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		directory, err := location.getDirectory(arguments[0])
+		if err != nil {
+			return err
+		}
+		options, err := getSourceOptions()
+		if err != nil {
+			return err
+		}
 		create := backup.Create
-		if options := getSourceOptions(); *isFromSurvivors {
-			create = func(ctx context.Context, admin *cluster.Client, directory backup.Directory, onProgress cluster.ProgressFunc) (*backup.Manifest, error) {
+		if *isFromSurvivors {
+			create = func(ctx context.Context, admin *cluster.Client, directory backup.Directory, onProgress cluster.ProgressFunc) (*archive.Manifest, error) {
 				return recovery.BackUpSurvivors(ctx, admin, options, directory, onProgress)
 			}
 		} else if options != (recovery.SourceOptions{}) {
 			return errors.New("each of --accept-unidentified-backup, --discard-damaged, --recreate-empty and --backup needs --from-survivors")
 		}
-		manifest, err := runBackup(command, flags, backup.Directory{FS: disk.NewOS(), Path: arguments[0]}, *check, create)
+		spans, err := runBackup(command, flags, directory, *check, create)
 		if err != nil {
 			return err
 		}
+		manifest := spans[len(spans)-1].First
 		summary := backupSummary{
+			IsEncrypted: manifest.IsEncrypted, RestorePoints: listPointRanges(spans),
 			ClusterName: manifest.ClusterName, FormatVersion: manifest.GetFormatVersion(), ShardCount: len(manifest.Shards),
 			StartTime: manifest.StartTime, EndTime: manifest.EndTime, CutTime: manifest.CutTime, IncompleteShards: manifest.IncompleteShards,
 		}
@@ -73,14 +108,22 @@ until a rolling upgrade is complete, each shard is copied at its own moment, and
 		if flags.json {
 			return printJSON(command.OutOrStdout(), summary)
 		}
-		title, warning := "Complete backup", ""
+		title, details := "Complete backup", ""
 		if shardIDs := summary.IncompleteShards; len(shardIDs) > 0 {
 			title = "Backup"
-			warning = fmt.Sprintf("%d shards had no leader, and may lack acknowledged writes: %s\n", len(shardIDs), formatIDs(shardIDs))
+			details = fmt.Sprintf("%d shards had no leader, and may lack acknowledged writes: %s\n", len(shardIDs), formatIDs(shardIDs))
+		}
+		for index, points := range summary.RestorePoints {
+			if index > 0 {
+				details += "The log has a gap.\n"
+			}
+			if len(spans) > 1 || points.LastTime.After(points.FirstTime) {
+				details += fmt.Sprintf("Restore points from %s to %s.\n", archive.FormatTime(points.FirstTime), archive.FormatTime(points.LastTime))
+			}
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "%s of cluster %q from %s: %d shards, %d records, %s, format version %d.\n%s\n%s", title,
 			summary.ClusterName, summary.StartTime.Format(time.RFC3339), summary.ShardCount, summary.RecordCount, humanize.IBytes(summary.SizeBytes),
-			summary.FormatVersion, describeConsistency(summary.CutTime), warning)
+			summary.FormatVersion, describeConsistency(summary.CutTime), details)
 		return err
 	}
 	return command
@@ -90,12 +133,12 @@ func describeConsistency(cutTime time.Time) string {
 	if cutTime.IsZero() {
 		return "It is consistent per shard: each shard is at its own moment."
 	}
-	return fmt.Sprintf("All shards are at one cut, of %s.", cutTime.Format("2006-01-02T15:04:05.000Z07:00"))
+	return fmt.Sprintf("All shards are at one cut, of %s.", archive.FormatTime(cutTime))
 }
 
 func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Directory, check bool,
-	create func(context.Context, *cluster.Client, backup.Directory, cluster.ProgressFunc) (*backup.Manifest, error),
-) (*backup.Manifest, error) {
+	create func(context.Context, *cluster.Client, backup.Directory, cluster.ProgressFunc) (*archive.Manifest, error),
+) ([]archive.Span, error) {
 	if check {
 		return backup.Verify(command.Context(), directory, newShardProgress(command, "verified"))
 	}
@@ -105,13 +148,16 @@ func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Dire
 	}
 	defer admin.Close()
 	tolerateOutputErrors(command)
-	if err := disk.MakeDirectory(directory.FS, directory.Path); err != nil {
-		return nil, err
+	if !objectstore.IsURL(directory.Path) {
+		if err := disk.MakeDirectory(directory.FS, directory.Path); err != nil {
+			return nil, err
+		}
+		lock, err := disk.AcquireTemporaryLock(directory.FS.PathJoin(directory.Path, archive.LockName))
+		if err != nil {
+			return nil, err
+		}
+		defer lock.Close()
 	}
-	lock, err := disk.AcquireTemporaryLock(directory.FS.PathJoin(directory.Path, backup.LockName))
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
-	return create(command.Context(), admin, directory, newShardProgress(command, "copied"))
+	manifest, err := create(command.Context(), admin, directory, newShardProgress(command, "copied"))
+	return []archive.Span{{First: manifest, Last: manifest}}, err
 }

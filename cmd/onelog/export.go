@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -24,34 +25,41 @@ func newExportCommand() *cobra.Command {
 		Long: `Write every record, with its version and expiry, and every idempotency record, in
 the format of import. FILE "-" is standard output; the summary then goes to standard error.
 The records are those of one instant, while writes go on. They are first copied to a temporary
-directory beside FILE, or for standard output in $TMPDIR, which needs space for all of them.`,
+directory beside FILE, or for standard output in $TMPDIR, which needs space for all of them.
+
+With --source, the records are those of a restore point of a backup or an archive, and no cluster is needed.
+` + locationHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)
 	prefix := command.Flags().String("prefix", "", "export only the keys that begin with this, and no idempotency records")
+	sourceLocation := command.Flags().String("source", "", "export from this backup or archive instead of a cluster")
+	location := newLocationFlags(command)
+	var until time.Time
+	addUntilFlag(command, &until)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if set := command.Flags(); *sourceLocation == "" && (set.Changed("source") || set.Changed("until") || set.Changed("identity")) {
+			return errors.New("--until and --identity need --source, which must not be empty")
+		}
+		options := bulk.ExportOptions{Prefix: []byte(*prefix)}
+		if arguments[0] != standardStream {
+			options.ReplayDirectory = filepath.Dir(arguments[0])
+		}
 		var summary bulk.ExportSummary
 		writeRecords := func(output io.Writer) error {
 			exporter, err := bulk.BeginExport(output)
 			if err != nil {
 				return err
 			}
-			admin, err := connectAdmin(command, flags)
-			if err != nil {
+			if *sourceLocation == "" {
+				summary, err = exportCluster(command, flags, exporter, arguments[0], options)
 				return err
 			}
-			defer admin.Close()
-			progress := bulk.NewProgress(os.Stderr, int64(len(admin.GetTopology().Shards)-1), "shards")
-			defer progress.Close()
-			scratchPath, err := createScratchDirectory(arguments[0])
-			if err != nil {
-				return err
+			source, err := location.getDirectory(*sourceLocation)
+			if err == nil {
+				options.OnProgress = newShardProgress(command, "exported")
+				summary, err = exporter.ExportBackup(command.Context(), source, until, options)
 			}
-			defer os.RemoveAll(scratchPath)
-			summary, err = exporter.Export(command.Context(), admin, bulk.ExportOptions{
-				Scratch: backup.Directory{FS: disk.NewOS(), Path: scratchPath}, Prefix: []byte(*prefix),
-				OnProgress: func(doneCount, _ int) { progress.SetCount(int64(doneCount)) },
-			})
 			return err
 		}
 		if arguments[0] == standardStream {
@@ -75,6 +83,24 @@ directory beside FILE, or for standard output in $TMPDIR, which needs space for 
 		return err
 	}
 	return command
+}
+
+func exportCluster(command *cobra.Command, flags *clientFlags, exporter *bulk.Exporter, path string, options bulk.ExportOptions) (bulk.ExportSummary, error) {
+	admin, err := connectAdmin(command, flags)
+	if err != nil {
+		return bulk.ExportSummary{}, err
+	}
+	defer admin.Close()
+	progress := bulk.NewProgress(os.Stderr, int64(len(admin.GetTopology().Shards)-1), "shards")
+	defer progress.Close()
+	scratchPath, err := createScratchDirectory(path)
+	if err != nil {
+		return bulk.ExportSummary{}, err
+	}
+	defer os.RemoveAll(scratchPath)
+	options.Scratch = backup.Directory{FS: disk.NewOS(), Path: scratchPath}
+	options.OnProgress = func(doneCount, _ int) { progress.SetCount(int64(doneCount)) }
+	return exporter.Export(command.Context(), admin, options)
 }
 
 // createScratchDirectory uses the file system of the output at path, which must have space for the records anyway.

@@ -7,8 +7,8 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
-// pathArgumentCommands are the commands whose first argument is a path. The value is true if that may be standardStream.
-var pathArgumentCommands = map[string]bool{"backup": false, "restore": false, "revoke": false, "export": true, "import": true}
+// pathArgumentCommands are the commands whose first argument is a local path. The value is true if that may be standardStream.
+var pathArgumentCommands = map[string]bool{"revoke": false, "export": true, "import": true}
 
 // requireLocalPaths makes command and its descendants check their paths before they have any effect.
 func requireLocalPaths(command *cobra.Command) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 )
 
 // A new flag or argument that is named like a path must join the lists. readInput checks --file and the FILE of txn.
+// --identity is only read, and package objectstore checks the location of a backup.
 func TestCheckPaths_CoversEveryPathFlagAndArgument(t *testing.T) {
 	pathFlag, pathArgument := regexp.MustCompile(`(?i)\b(dir|directory|file|path)\b`), regexp.MustCompile(`^\S+ (FILE|DIRECTORY)`)
 	flagCount := 0
@@ -21,7 +23,7 @@ func TestCheckPaths_CoversEveryPathFlagAndArgument(t *testing.T) {
 			require.Contains(t, pathArgumentCommands, command.Name())
 		}
 		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-			if flag.Value.Type() != "string" || flag.Name == "file" || !pathFlag.MatchString(flag.Name+" "+flag.Usage) {
+			if flag.Value.Type() != "string" || slices.Contains([]string{"file", "identity", "backup-location"}, flag.Name) || !pathFlag.MatchString(flag.Name+" "+flag.Usage) {
 				return
 			}
 			flags := pflag.NewFlagSet("", pflag.ContinueOnError)

@@ -17,19 +17,21 @@ import (
 func init() { rootCommand.AddCommand(newRecoverCommand()) }
 
 // addSourceFlags adds the flags that choose the copy of a shard without a majority. getOptions reads them.
-func addSourceFlags(command *cobra.Command) (getOptions func() recovery.SourceOptions) {
+func addSourceFlags(command *cobra.Command, location *locationFlags) (getOptions func() (recovery.SourceOptions, error)) {
 	var options recovery.SourceOptions
 	set := command.Flags()
-	backupPath := set.String("backup", "", "existing backup directory, for the shards of which no intact replica is as recent")
+	backupPath := set.String("backup", "", "existing backup or archive, for the shards of which no intact replica is as recent")
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false,
 		"confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
 	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
 	set.BoolVar(&options.RecreatesEmpty, "recreate-empty", false, "let a shard with neither a replica nor a backup continue without its records")
-	return func() recovery.SourceOptions {
-		if *backupPath != "" {
-			options.Backup = &backup.Directory{FS: disk.NewOS(), Path: *backupPath}
+	return func() (recovery.SourceOptions, error) {
+		if *backupPath == "" {
+			return options, nil
 		}
-		return options
+		directory, err := location.getDirectory(*backupPath)
+		options.Backup = &directory
+		return options, err
 	}
 }
 
@@ -46,7 +48,7 @@ empty node at its address. A shard with a silent node or without a copy is repor
 Each surviving replica passes through a temporary file under TMPDIR.`,
 		Args: cobra.NoArgs,
 	}
-	flags, getSourceOptions, set := addAdminFlags(command, transferTimeout), addSourceFlags(command), command.Flags()
+	flags, getSourceOptions, set := addAdminFlags(command, transferTimeout), addSourceFlags(command, newLocationFlags(command)), command.Flags()
 	replacedNodes := set.StringSlice("replace-nodes", nil, `IDs of the empty or damaged nodes that wait for "node replace", and whose stores are lost`)
 	acceptsLoss := set.Bool("accept-data-loss", false, "carry out the recovery")
 	set.StringSlice("lost-nodes", nil, "")
@@ -55,7 +57,10 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 		if set.Changed("lost-nodes") {
 			return errors.New("--lost-nodes was removed, because a node that does not answer may still serve; for each lost node, " + recovery.SilentNodeAdvice)
 		}
-		options := recovery.Options{SourceOptions: getSourceOptions()}
+		var options recovery.Options
+		if options.SourceOptions, err = getSourceOptions(); err != nil {
+			return err
+		}
 		if options.ReplacedNodeIDs, err = parseIDs("node", *replacedNodes); err != nil {
 			return err
 		}

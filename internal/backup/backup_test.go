@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
@@ -30,6 +32,14 @@ func connectAdmin(t *testing.T, c *clustertest.Cluster) *cluster.Client {
 	require.NoError(t, err)
 	t.Cleanup(admin.Close)
 	return admin
+}
+
+// findFile returns the last name that matches pattern, relative to directory.
+func findFile(t *testing.T, directory, pattern string) string {
+	names, err := fs.Glob(os.DirFS(directory), pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, names, pattern)
+	return names[len(names)-1]
 }
 
 func putLargeValues(t *testing.T, writer *client.Client, count int) (keys []string) {
@@ -102,15 +112,22 @@ func TestRestore_RefusesDamagedBackupAndLeavesNodesEmpty(t *testing.T) {
 	c.RequireSuccess("backup", later)
 	c.RequireSuccess("backup", "--check", intact)
 	empty := c.StartEmptyNodes(1)
-	const shardFile = "shard-00002.snapshot"
+	shardFile := findFile(t, intact, "shard-00002-*")
 	data, err := os.ReadFile(filepath.Join(intact, shardFile))
 	require.NoError(t, err)
-	laterData, err := os.ReadFile(filepath.Join(later, shardFile))
+	laterData, err := os.ReadFile(filepath.Join(later, findFile(t, later, "shard-00002-*")))
 	require.NoError(t, err)
 	for name, damage := range map[string]func(directory string) error{
 		"no manifest":    func(directory string) error { return os.Remove(filepath.Join(directory, "MANIFEST")) },
 		"short manifest": func(directory string) error { return os.Truncate(filepath.Join(directory, "MANIFEST"), 40) },
 		"no shard":       func(directory string) error { return os.Remove(filepath.Join(directory, shardFile)) },
+		"no segment": func(directory string) error {
+			return os.Remove(filepath.Join(directory, findFile(t, directory, "log/*")))
+		},
+		"segment of another backup": func(directory string) error {
+			data, err := os.ReadFile(filepath.Join(later, findFile(t, later, "log/*")))
+			return errors.Join(err, os.WriteFile(filepath.Join(directory, findFile(t, directory, "log/*")), data, 0o600))
+		},
 		"short shard": func(directory string) error {
 			return os.Truncate(filepath.Join(directory, shardFile), int64(len(data)-1))
 		},
@@ -128,12 +145,17 @@ func TestRestore_RefusesDamagedBackupAndLeavesNodesEmpty(t *testing.T) {
 	}
 
 	location := backup.Directory{FS: disk.NewOS(), Path: intact}
-	for bit := range 8 * len(data) {
-		flipped := slices.Clone(data)
-		flipped[bit/8] ^= 1 << (bit % 8)
-		require.NoError(t, os.WriteFile(filepath.Join(intact, shardFile), flipped, 0o600))
-		_, err := backup.Verify(t.Context(), location, nil)
-		require.ErrorIs(t, err, backup.ErrDamaged, "bit %d", bit)
+	for _, name := range []string{shardFile, findFile(t, intact, "log/*"), "MANIFEST"} {
+		data, err := os.ReadFile(filepath.Join(intact, name))
+		require.NoError(t, err)
+		for bit := range 8 * len(data) {
+			flipped := slices.Clone(data)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			require.NoError(t, os.WriteFile(filepath.Join(intact, name), flipped, 0o600))
+			_, err := backup.Verify(t.Context(), location, nil)
+			require.ErrorIs(t, err, archive.ErrDamaged, "bit %d of %s", bit, name)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(intact, name), data, 0o600))
 	}
 	require.NoError(t, disk.WriteFile(location.FS, filepath.Join(intact, "MANIFEST"), format.CurrentVersion+1, []byte("{}")))
 	empty.RequireFailure("unsupported format version", "restore", intact)

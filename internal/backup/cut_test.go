@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
@@ -119,14 +121,22 @@ func TestBackupAndExport_AreAPrefixOfTheHistoryWhileALeaderDies(t *testing.T) {
 func TestBackup_RefusesTheInterruptedBackupOfAnotherCluster(t *testing.T) {
 	t.Parallel()
 	c, directory := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 2}), t.TempDir()
-	markerPath := filepath.Join(directory, "INCOMPLETE")
-	require.NoError(t, os.WriteFile(markerPath, []byte("0000000000000001\n"), 0o600))
+	createLabel := func(directory string, clusterID uint64) {
+		opened, err := archive.Open(disk.NewOS(), directory, archive.Keys{})
+		require.NoError(t, err)
+		_, err = opened.CreateLabel(t.Context(), clusterID)
+		require.NoError(t, err)
+	}
+	createLabel(directory, 1)
 	c.RequireFailure("incomplete backup of another cluster", "backup", directory)
 
 	// A damaged file of this cluster's backup is copied again.
-	require.NoError(t, os.WriteFile(markerPath, fmt.Appendf(nil, "%016x\n", c.WaitHealthy().ClusterID), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "shard-00001.snapshot"), []byte("damaged"), 0o600))
+	directory = t.TempDir()
+	createLabel(directory, c.WaitHealthy().ClusterID)
+	damagedPath := filepath.Join(directory, "shard-00001-000000000002-0000000000000000.snapshot")
+	require.NoError(t, os.WriteFile(damagedPath, []byte("damaged"), 0o600))
+	require.NoError(t, os.WriteFile(damagedPath+".description", []byte("damaged"), 0o600))
 	c.RequireSuccess("backup", directory)
 	require.Contains(t, c.RequireSuccess("backup", "--check", directory), "All shards are at one cut")
-	require.NoFileExists(t, markerPath)
+	require.NoFileExists(t, damagedPath)
 }

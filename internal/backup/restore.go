@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -17,36 +19,48 @@ import (
 
 // RestoreOptions describes a restore.
 type RestoreOptions struct {
-	// Cluster names the new cluster's empty nodes. Its ShardCount is ignored,
-	// and a ReplicaCount of 0 means that of the backup.
+	// Cluster names the new cluster's empty nodes. A ShardCount or ReplicaCount of 0 means that of the backup.
 	Cluster cluster.InitOptions
-	// OnVerify and OnInstall may be nil.
+	// Until selects the restore point, as in archive.FindPoint.
+	Until time.Time
+	// OnPoint, OnVerify and OnInstall may be nil.
+	OnPoint             func(*archive.Manifest)
 	OnVerify, OnInstall cluster.ProgressFunc
 }
 
-// Restore verifies a whole backup, and only then builds a new cluster from it.
-// The metadata group comes last, so no controller runs until all data is in place.
+// Restore verifies all objects of a restore point, and only then builds a new cluster from it. The nodes read them, if all
+// can. The metadata group comes last, so no controller runs until all data is in place.
 //
-// It resumes an interrupted restore of the same backup into the same nodes. It
+// It resumes an interrupted restore of the same restore point into the same nodes. It
 // only creates replicas that a store never had, so it overwrites nothing.
 func Restore(ctx context.Context, directory Directory, options RestoreOptions) (*nodev1.Topology, error) {
-	manifest, err := Verify(ctx, directory, options.OnVerify)
+	opened, point, err := directory.FindPoint(ctx, options.Until)
 	if err != nil {
 		return nil, err
 	}
-	digest, err := manifest.computeDigest()
+	options.Cluster.ShardCount, options.Cluster.MinFormatVersion = cmp.Or(options.Cluster.ShardCount, len(point.Shards)), point.GetFormatVersion()
+	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, point.ReplicaCount)
+	if count := options.Cluster.ShardCount; count < 0 || count%len(point.Shards) != 0 || count > int(keyspace.MaxShardCount) {
+		return nil, fmt.Errorf("--shards %d must be a multiple of the backup's %d shards, and at most %d", count, len(point.Shards), keyspace.MaxShardCount)
+	}
+	if options.OnPoint != nil {
+		options.OnPoint(point)
+	}
+	connections := cluster.NewConnections(options.Cluster.Dial)
+	defer connections.Close()
+	reader := &pointReader{directory: directory, archive: opened, point: point, connections: connections}
+	if err := reader.verifyPoint(ctx, options.Cluster.Addresses, options.OnVerify); err != nil {
+		return nil, err
+	}
+	digest, err := computeDigest(point)
 	if err != nil {
 		return nil, err
 	}
-	options.Cluster.ShardCount, options.Cluster.MinFormatVersion = len(manifest.Shards), manifest.GetFormatVersion()
-	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, manifest.ReplicaCount)
-	restore := &nodev1.Restore{ManifestDigest: digest, VersionGap: manifest.computeVersionGap(), SourceClusterId: manifest.ClusterID}
+	restore := &nodev1.Restore{ManifestDigest: digest, VersionGap: computeVersionGap(point), SourceClusterId: point.ClusterID}
 	topology, err := cluster.CreateEmpty(ctx, options.Cluster, restore)
 	if err != nil {
 		return nil, err
 	}
-	connections := cluster.NewConnections(options.Cluster.Dial)
-	defer connections.Close()
 	var missing map[uint32][]*nodev1.Member
 	if err := cluster.Retry(ctx, func() (err error) {
 		survey := cluster.TakeSurvey(ctx, connections, topology)
@@ -58,24 +72,8 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	}); err != nil {
 		return nil, err
 	}
-	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds }
-	install := func(ctx context.Context, shardID uint32) error {
-		installation := Installation{
-			Connections: connections, Topology: topology, ShardID: shardID,
-			// Each restore draws a cluster ID, and keeps it when it is resumed.
-			Membership:   CreateMembership(topology, getNodeIDs(shardID), 1, topology.ClusterId),
-			RaiseCounter: func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.VersionGap },
-		}
-		if manifest.CutTime.IsZero() {
-			installation.LossTime = manifest.EndTime
-		}
-		if shardID != keyspace.MetadataShard {
-			installation.Source = &directory
-		}
-		return installation.InstallMembers(ctx, missing[shardID])
-	}
-	if err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getNodeIDs, InstallsPerNode, options.OnInstall, install); err == nil {
-		err = install(ctx, keyspace.MetadataShard)
+	if err = reader.installShards(ctx, topology, missing, options.OnInstall); err == nil {
+		err = reader.newInstallation(topology, keyspace.MetadataShard, nil).InstallMembers(ctx, missing[keyspace.MetadataShard])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("restore is incomplete; the same command resumes it: %w", err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
@@ -59,12 +60,12 @@ func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, 
 	})
 }
 
-// VisitRecords is StreamRecords for a shard's file, which is of cutTime.
-func (d Directory) VisitRecords(ctx context.Context, shardID uint32, cutTime time.Time, visitCounter func(lastVersion uint64) error,
+// VisitRecords is StreamRecords for a shard of a restore point.
+func VisitRecords(ctx context.Context, source *archive.Source, shardID uint32, visitCounter func(lastVersion uint64) error,
 	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
 ) error {
-	visitor := &recordVisitor{clusterTime: uint64(cutTime.UnixMilli()), visitCounter: visitCounter, visit: visit}
-	return d.ReadFile(shardID, func(receive snapshot.ReceiveFunc) error { return visitor.readStream(ctx, receive) })
+	visitor := &recordVisitor{clusterTime: uint64(max(source.Point.CutTime.UnixMilli(), 0)), visitCounter: visitCounter, visit: visit}
+	return source.ReadShard(ctx, shardID, func(receive snapshot.ReceiveFunc) error { return visitor.readStream(ctx, receive) })
 }
 
 // recordVisitor decodes the records of one shard's snapshots, and skips the keys up to the last one that it has visited.
@@ -106,14 +107,22 @@ func (v *recordVisitor) readStream(ctx context.Context, receive snapshot.Receive
 }
 
 // fileWriter stores one snapshot stream.
-type fileWriter func(snapshot.ReceiveFunc) (ShardFile, error)
+type fileWriter func(snapshot.ReceiveFunc) (archive.ShardFile, error)
 
-func (d Directory) newFileWriter(ctx context.Context, shardID uint32) fileWriter {
-	return func(receive snapshot.ReceiveFunc) (ShardFile, error) { return writeShardFile(ctx, d, shardID, receive) }
+// newFileWriter verifies the streams that it stores. Each attempt gets its name from newFile. keepsKey may be nil.
+func newFileWriter(ctx context.Context, destination *archive.Archive, newFile func() archive.ShardFile, keepsKey func([]byte) bool) fileWriter {
+	return func(receive snapshot.ReceiveFunc) (archive.ShardFile, error) {
+		return destination.WriteSnapshot(ctx, newFile(), func(send snapshot.SendFunc) error {
+			if keepsKey != nil {
+				return snapshot.Merge(ctx, receive, snapshot.Changes{KeepsKey: keepsKey}, send)
+			}
+			return snapshot.Rewrite(ctx, receive, func(*nodev1.AppliedState) {}, send)
+		})
+	}
 }
 
 // copyLeader stores a linearizable snapshot of a shard.
-func copyLeader(ctx context.Context, client *cluster.Client, shardID uint32, writeFile fileWriter) (file ShardFile, _ error) {
+func copyLeader(ctx context.Context, client *cluster.Client, shardID uint32, writeFile fileWriter) (file archive.ShardFile, _ error) {
 	var progress transferProgress
 	err := client.CallLeader(ctx, shardID, func(address string) (err error) {
 		file, err = copyShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, writeFile, &progress)
@@ -125,7 +134,7 @@ func copyLeader(ctx context.Context, client *cluster.Client, shardID uint32, wri
 // copyShard is one attempt to store a shard.
 func copyShard(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest, writeFile fileWriter,
 	progress *transferProgress,
-) (file ShardFile, err error) {
+) (file archive.ShardFile, err error) {
 	err = readShard(ctx, client, address, request, func(receive snapshot.ReceiveFunc) (err error) {
 		file, err = writeFile(func() (*nodev1.SnapshotChunk, error) {
 			chunk, err := receive()

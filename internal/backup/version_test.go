@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/archive"
 )
 
 // The age is negative if the clock that has dated the backup is ahead of the one that restores it.
@@ -13,10 +15,10 @@ func TestComputeVersionGap_SeparatesTwoRestoresOfABackupOfAnyAge(t *testing.T) {
 	const interval, year = time.Minute, 365 * 24 * time.Hour
 	synctest.Test(t, func(t *testing.T) {
 		for _, age := range []time.Duration{year, 0, -interval / 2, -time.Hour, -year} {
-			manifest := &Manifest{StartTime: time.Now().Add(-age)}
-			first := manifest.computeVersionGap()
+			manifest := &archive.Manifest{StartTime: time.Now().Add(-age)}
+			first := computeVersionGap(manifest)
 			time.Sleep(interval)
-			second := manifest.computeVersionGap()
+			second := computeVersionGap(manifest)
 			require.GreaterOrEqual(t, min(first, second), uint64(VersionGap), "age %s", age)
 			require.GreaterOrEqual(t, max(first, second)-min(first, second), uint64(interval.Microseconds()), "age %s", age)
 		}

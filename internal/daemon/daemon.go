@@ -173,6 +173,7 @@ func serveNode(ctx context.Context, config Config, local *node.Node, api *server
 	controller := cluster.NewController(config.Cluster)
 	grpcServer := api.NewGRPCServer(tlsConfig)
 	nodev1.RegisterNodeServer(grpcServer, local.GetService())
+	nodev1.RegisterArchiveServer(grpcServer, local.GetArchiveService())
 	nodev1.RegisterLogServer(grpcServer, local.GetLogService())
 	cuts := logreader.NewCutPublisher(local.LoadRoutingTopology, config.Node.Dial)
 	nodev1.RegisterCutsServer(grpcServer, cuts)

@@ -69,6 +69,10 @@ type Config struct {
 	PeerListenAddress                string
 	// ClusterID, unless 0, is the only cluster that may adopt the node while it is empty.
 	ClusterID uint64
+	// BackupLocation, unless empty, is the directory or s3:// URL below which the node writes and reads its parts of backups.
+	BackupLocation string
+	// BackupFS has that directory. nil selects the operating system's file system.
+	BackupFS disk.FS
 	// The addresses that other nodes and clients use.
 	ClientAddress, PeerAddress, HTTPAddress string
 

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
@@ -46,8 +46,8 @@ func getClockRange(statuses map[uint32]*nodev1.NodeStatus) (earliestMs, latestMs
 }
 
 // readSourceExpiries reads the records, because the bounds in an applied state include deleted records, and earlier releases omit them.
-func readSourceExpiries(ctx context.Context, source backup.Directory, shardID uint32, latestClockMs uint64) (expiries sourceExpiries, err error) {
-	err = source.ReadFile(shardID, func(receive snapshot.ReceiveFunc) error {
+func readSourceExpiries(ctx context.Context, source archive.ShardReader, latestClockMs uint64) (expiries sourceExpiries, err error) {
+	err = source(ctx, func(receive snapshot.ReceiveFunc) error {
 		_, err := snapshot.Read(ctx, receive, nil, func(key, encoded []byte) error {
 			if len(key) < keyspace.PrefixSize || keyspace.GetKind(key) != keyspace.KindData {
 				return nil
@@ -72,9 +72,9 @@ func (e sourceExpiries) computeWait(earliestClockMs uint64) time.Duration {
 }
 
 // waitForDueExpiries returns the last expiry time in source, once no record can return by its installation.
-func (r *Recovery) waitForDueExpiries(ctx context.Context, shardID uint32, source backup.Directory) (lastExpiryMs uint64, err error) {
+func (r *Recovery) waitForDueExpiries(ctx context.Context, source archive.ShardReader) (lastExpiryMs uint64, err error) {
 	earliestMs, latestMs := getClockRange(r.survey.Statuses)
-	expiries, err := readSourceExpiries(ctx, source, shardID, latestMs)
+	expiries, err := readSourceExpiries(ctx, source, latestMs)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", errSourceDamaged, err)
 	}

@@ -8,15 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+func copyFirstShard(t *testing.T, node *clustertest.SimulatedNode) archive.ShardReader {
+	scratch, err := archive.Open(simdisk.New(1).Mount(), "/", archive.Keys{})
+	require.NoError(t, err)
+	address := node.Admin.GetTopology().Nodes[0].ClientAddress
+	file, err := backup.File{Archive: scratch, ShardID: 1}.CopyReplica(t.Context(), node.Admin, address, &nodev1.ShardRequest{ShardId: 1})
+	require.NoError(t, err)
+	return scratch.NewFileReader(file, false)
+}
+
 func TestReadSourceExpiries_OmitsDeletedRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, node, directory := t.Context(), clustertest.StartSimulatedNode(t, 1), backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}
+		ctx, node := t.Context(), clustertest.StartSimulatedNode(t, 1)
 		putRecord := func(key string, ttl time.Duration) (expiresAtMs uint64) {
 			_, err := node.Client.Put(ctx, key, nil, client.WithTTL(ttl))
 			require.NoError(t, err)
@@ -28,9 +38,7 @@ func TestReadSourceExpiries_OmitsDeletedRecords(t *testing.T) {
 		putRecord("deleted", time.Hour)
 		err := node.Client.Delete(ctx, "deleted")
 		require.NoError(t, err)
-		_, err = directory.CopyReplica(ctx, node.Admin, node.Admin.GetTopology().Nodes[0].ClientAddress, &nodev1.ShardRequest{ShardId: 1})
-		require.NoError(t, err)
-		actual, err := readSourceExpiries(ctx, directory, 1, uint64(time.Now().UnixMilli()))
+		actual, err := readSourceExpiries(ctx, copyFirstShard(t, node), uint64(time.Now().UnixMilli()))
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	})
@@ -54,14 +62,12 @@ func TestGetClockRange_CoversTheSteadyClockOfANodeWithoutClusterTime(t *testing.
 
 func TestReadSourceExpiries_IncludesRecordsWithOnExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, node, directory := t.Context(), clustertest.StartSimulatedNode(t, 1), backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}
+		ctx, node := t.Context(), clustertest.StartSimulatedNode(t, 1)
 		records, err := node.Client.Transact(ctx, []client.Operation{
 			client.Put("{a}/hold", nil, client.WithTTL(5*time.Second), client.OnExpiry(client.Increment("{a}/balance", 25))), client.Get("{a}/hold"),
 		})
 		require.NoError(t, err)
-		_, err = directory.CopyReplica(ctx, node.Admin, node.Admin.GetTopology().Nodes[0].ClientAddress, &nodev1.ShardRequest{ShardId: 1})
-		require.NoError(t, err)
-		actual, err := readSourceExpiries(ctx, directory, 1, uint64(time.Now().UnixMilli()))
+		actual, err := readSourceExpiries(ctx, copyFirstShard(t, node), uint64(time.Now().UnixMilli()))
 		require.NoError(t, err)
 		expiresAtMs := uint64(records[1].ExpiresAt.UnixMilli())
 		require.Equal(t, sourceExpiries{lastMs: expiresAtMs, lastDueMs: expiresAtMs}, actual)

@@ -12,8 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -98,7 +100,12 @@ func (r *Recovery) CheckSkippedShards() error {
 
 // Plan describes what Run would do, and changes nothing.
 func Plan(ctx context.Context, client *cluster.Client, options Options) (*Recovery, error) {
-	return waitForPlan(ctx, client, options, func(*Recovery) error { return nil })
+	selector, err := newSourceSelector(ctx, client.GetTopology(), options.SourceOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer selector.close()
+	return waitForPlan(ctx, client, options, selector, func(*Recovery) error { return nil })
 }
 
 // Run plans a recovery and executes it. It stores surviving replicas in scratchDirectory while it installs them.
@@ -106,9 +113,14 @@ func Plan(ctx context.Context, client *cluster.Client, options Options) (*Recove
 func Run(ctx context.Context, client *cluster.Client, options Options, scratchDirectory backup.Directory,
 	onProgress cluster.ProgressFunc,
 ) (*Recovery, error) {
+	selector, err := newSourceSelector(ctx, client.GetTopology(), options.SourceOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer selector.close()
 	var recoveryID uint64
 	var scratch *scratchSpace
-	recovery, err := waitForPlan(ctx, client, options, func(planned *Recovery) (err error) {
+	recovery, err := waitForPlan(ctx, client, options, selector, func(planned *Recovery) (err error) {
 		recoveryID = cmp.Or(recoveryID, chooseRecoveryID(planned.survey))
 		planned.recoveryID = recoveryID
 		if err := planned.beginOnStores(ctx, client); err != nil {
@@ -127,16 +139,13 @@ func Run(ctx context.Context, client *cluster.Client, options Options, scratchDi
 		return recovery, err
 	}
 	defer client.RequestRepair(ctx)
-	return recovery, recovery.installShards(ctx, client, scratch, onProgress)
+	return recovery, recovery.installShards(ctx, client, selector.backup, scratch, onProgress)
 }
 
 // waitForPlan repeats the survey until its plan passes prepare. It waits for a silent node only if no shard can be
 // recovered without it.
-func waitForPlan(ctx context.Context, client *cluster.Client, options Options, prepare func(*Recovery) error) (recovery *Recovery, err error) {
-	selector, err := newSourceSelector(client.GetTopology(), options.SourceOptions)
-	if err != nil {
-		return nil, err
-	}
+func waitForPlan(ctx context.Context, client *cluster.Client, options Options, selector *sourceSelector, prepare func(*Recovery) error,
+) (recovery *Recovery, err error) {
 	err = cluster.Retry(ctx, func() error {
 		survey := client.TakeCompleteSurvey(ctx)
 		if err := checkSurvey(survey, options); err != nil {
@@ -161,7 +170,9 @@ func waitForPlan(ctx context.Context, client *cluster.Client, options Options, p
 }
 
 // installShards moves each shard whose source turns out to be unreadable to the SkippedShards.
-func (r *Recovery) installShards(ctx context.Context, client *cluster.Client, scratch *scratchSpace, onProgress cluster.ProgressFunc) error {
+func (r *Recovery) installShards(ctx context.Context, client *cluster.Client, backupShards *backupReader, scratch *scratchSpace,
+	onProgress cluster.ProgressFunc,
+) error {
 	shards, shardIDs := make(map[uint32]Shard), make([]uint32, len(r.Shards))
 	for index, shard := range r.Shards {
 		shards[shard.ShardID], shardIDs[index] = shard, shard.ShardID
@@ -175,7 +186,7 @@ func (r *Recovery) installShards(ctx context.Context, client *cluster.Client, sc
 	}
 	var mutex sync.Mutex
 	return cluster.ForEachShard(ctx, shardIDs, getNodeIDs, backup.InstallsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
-		err := r.installShard(ctx, client, shards[shardID], scratch)
+		err := r.installShard(ctx, client, shards[shardID], backupShards, scratch)
 		if errors.Is(err, errSourceDamaged) && ctx.Err() == nil {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -188,35 +199,39 @@ func (r *Recovery) installShards(ctx context.Context, client *cluster.Client, sc
 	})
 }
 
-func (r *Recovery) installShard(ctx context.Context, client *cluster.Client, shard Shard, scratch *scratchSpace) (err error) {
+func (r *Recovery) installShard(ctx context.Context, client *cluster.Client, shard Shard, backupShards *backupReader, scratch *scratchSpace) (err error) {
 	now := time.Now()
 	installation := backup.Installation{
 		Connections: client.Connections, Topology: r.survey.Topology, ShardID: shard.ShardID,
-		Membership:   backup.CreateMembership(r.survey.Topology, shard.NodeIDs, r.HistoryNumber, r.HistoryNumber),
-		RaiseCounter: func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now) },
-		LossTime:     now,
-		Conditions:   make(map[uint32]*nodev1.RecoveryCondition),
+		NewHistory: archive.NewHistory{
+			Membership:    backup.CreateMembership(r.survey.Topology, shard.NodeIDs, r.HistoryNumber, r.HistoryNumber),
+			RaiseCounter:  func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now) },
+			FormatVersion: format.GetVersion(r.survey.Topology), LossTime: now,
+		},
+		Conditions: make(map[uint32]*nodev1.RecoveryCondition),
 	}
 	for _, nodeID := range shard.NodeIDs {
 		installation.Conditions[nodeID] = r.newCondition(nodeID, shard)
 	}
 	switch shard.Source {
 	case SourceBackup:
-		installation.Source = r.options.Backup
+		installation.Source = backupShards.newShardReader(shard.ShardID)
 	case SourceReplica:
 		releaseFile, err := scratch.reserveFile(ctx, shard)
 		if err != nil {
 			return err
 		}
 		defer releaseFile()
-		installation.Source = &scratch.directory
-		if _, err := copyReplica(ctx, client, shard.source, r.newCondition(shard.SourceNodeID, shard), scratch.directory); err != nil {
+		destination := backup.File{Archive: scratch.archive, ShardID: shard.ShardID, IsPlain: true}
+		file, err := copyReplica(ctx, client, shard.source, r.newCondition(shard.SourceNodeID, shard), destination)
+		if err != nil {
 			return err
 		}
+		installation.Source = scratch.archive.NewFileReader(file, false)
 	}
 	if installation.Source != nil {
 		installation.Membership.Origin = shard.source.position.newOrigin()
-		if installation.LastExpiryMs, err = r.waitForDueExpiries(ctx, shard.ShardID, *installation.Source); err != nil {
+		if installation.LastExpiryMs, err = r.waitForDueExpiries(ctx, installation.Source); err != nil {
 			return err
 		}
 	}

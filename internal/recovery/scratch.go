@@ -7,13 +7,14 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 )
 
 // scratchSpace limits the concurrent copies to those that fit in a directory.
 type scratchSpace struct {
-	directory backup.Directory
-	reserved  *semaphore.Weighted
+	archive  *archive.Archive
+	reserved *semaphore.Weighted
 }
 
 // newScratchSpace fails if one of the shards does not fit, even alone.
@@ -28,14 +29,15 @@ func newScratchSpace(directory backup.Directory, shards []Shard) (*scratchSpace,
 				shard.ShardID, shard.source.sizeBytes, directory.Path, usage.AvailBytes)
 		}
 	}
-	return &scratchSpace{directory, semaphore.NewWeighted(int64(min(usage.AvailBytes, math.MaxInt64)))}, nil
+	opened, err := directory.Open()
+	return &scratchSpace{opened, semaphore.NewWeighted(int64(min(usage.AvailBytes, math.MaxInt64)))}, err
 }
 
 // reserveFile waits for room for a shard's file. releaseFile deletes that file.
 func (s *scratchSpace) reserveFile(ctx context.Context, shard Shard) (releaseFile func(), err error) {
 	size := int64(shard.source.sizeBytes)
 	return func() {
-		_ = s.directory.FS.Remove(s.directory.GetShardPath(shard.ShardID))
+		_ = s.archive.RemoveSnapshot(ctx, archive.ShardFile{ShardID: shard.ShardID})
 		s.reserved.Release(size)
 	}, s.reserved.Acquire(ctx, size)
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
@@ -80,38 +81,43 @@ func compareCandidates(a, b candidate) int {
 // sourceSelector finds the most recent copy of each shard.
 type sourceSelector struct {
 	options SourceOptions
-	// manifest is nil without a backup.
-	manifest *backup.Manifest
+	// backup is nil without a backup.
+	backup *backupReader
 	// isOfEarlierCluster is set if the cluster was restored from the backup, which began a new history.
 	isOfEarlierCluster bool
-	// fileErrors holds the result of each file's verification, so that a repeated plan does not read it again.
-	fileErrors map[uint32]error
 }
 
-func newSourceSelector(topology *nodev1.Topology, options SourceOptions) (selector *sourceSelector, err error) {
-	selector = &sourceSelector{options: options, fileErrors: make(map[uint32]error)}
+// newSourceSelector returns a selector that the caller closes.
+func newSourceSelector(ctx context.Context, topology *nodev1.Topology, options SourceOptions) (selector *sourceSelector, err error) {
+	selector = &sourceSelector{options: options}
 	if options.Backup == nil {
 		return selector, nil
 	}
-	if selector.manifest, err = backup.ReadManifest(*options.Backup); err != nil {
+	if selector.backup, err = openBackup(ctx, *options.Backup); err != nil {
 		return nil, err
 	}
-	selector.isOfEarlierCluster, err = selector.manifest.CheckOrigin(topology, options.AcceptsUnidentifiedBackup)
+	selector.isOfEarlierCluster, err = backup.CheckOrigin(selector.backup.point, topology, options.AcceptsUnidentifiedBackup)
 	return selector, err
+}
+
+func (s *sourceSelector) close() {
+	if s.backup != nil {
+		s.backup.close()
+	}
 }
 
 // selectSource returns a Shard without voters, or the reason for which the shard has no source.
 func (s *sourceSelector) selectSource(ctx context.Context, survey *cluster.Survey, shardID uint32) (Shard, error) {
 	replicas := listCandidates(survey, shardID)
 	usable := slices.DeleteFunc(slices.Clone(replicas), func(c candidate) bool {
-		return c.Status.Damage != "" && (s.manifest != nil || s.options.DiscardsDamaged)
+		return c.Status.Damage != "" && (s.backup != nil || s.options.DiscardsDamaged)
 	})
 	shard := Shard{ShardID: shardID, Source: SourceEmpty}
 	if len(usable) > 0 {
 		shard.Source, shard.source = SourceReplica, slices.MaxFunc(usable, compareCandidates)
 	}
-	if s.manifest != nil {
-		file, err := s.findNewerFile(ctx, shardID, shard.source)
+	if s.backup != nil {
+		file, err := s.findNewerFile(ctx, survey, shardID, shard.source)
 		if err != nil && !s.options.DiscardsDamaged {
 			return shard, newDamagedFileError(err)
 		} else if err == nil && file.Status != nil {
@@ -135,11 +141,10 @@ func (s *sourceSelector) selectSource(ctx context.Context, survey *cluster.Surve
 }
 
 // findNewerFile returns the backup's verified file of a shard, or the zero value if survivor, which may be that, is as recent.
-func (s *sourceSelector) findNewerFile(ctx context.Context, shardID uint32, survivor candidate) (candidate, error) {
-	expected := s.manifest.Shards[shardID-1]
-	state, err := s.options.Backup.ReadState(ctx, shardID)
+func (s *sourceSelector) findNewerFile(ctx context.Context, survey *cluster.Survey, shardID uint32, survivor candidate) (candidate, error) {
+	state, err := s.backup.readState(ctx, survey, shardID)
 	if err != nil {
-		if survivor.Status != nil && expected.Index <= survivor.Status.LastIndex {
+		if survivor.Status != nil && s.backup.indexes[shardID-1] <= survivor.Status.LastIndex {
 			err = nil
 		}
 		return candidate{}, err
@@ -152,18 +157,15 @@ func (s *sourceSelector) findNewerFile(ctx context.Context, shardID uint32, surv
 	if survivor.Status != nil && file.position.compareTo(survivor.position) <= 0 {
 		return candidate{}, nil
 	}
-	if _, isVerified := s.fileErrors[shardID]; !isVerified {
-		s.fileErrors[shardID] = s.options.Backup.VerifyFile(ctx, expected)
-	}
-	return file, s.fileErrors[shardID]
+	return file, s.backup.verifyShard(ctx, shardID)
 }
 
-// copyReplica stores the state after a replica's last log entry in directory. condition may be nil.
+// copyReplica stores the state after a replica's last log entry. condition may be nil.
 func copyReplica(ctx context.Context, client *cluster.Client, source candidate, condition *nodev1.RecoveryCondition,
-	directory backup.Directory,
-) (backup.ShardFile, error) {
+	destination backup.File,
+) (archive.ShardFile, error) {
 	request := &nodev1.ShardRequest{ShardId: source.Status.ShardId, Local: true, Condition: condition}
-	file, err := directory.CopyReplica(ctx, client, source.address, request)
+	file, err := destination.CopyReplica(ctx, client, source.address, request)
 	if status.Code(err) == codes.DataLoss {
 		return file, newDamagedReplicaError(source.NodeID)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -15,11 +16,12 @@ import (
 // Only a backup with all shards can be restored, so it writes nothing if one has no source.
 func BackUpSurvivors(ctx context.Context, client *cluster.Client, options SourceOptions, directory backup.Directory,
 	onProgress cluster.ProgressFunc,
-) (*backup.Manifest, error) {
-	selector, err := newSourceSelector(client.GetTopology(), options)
+) (*archive.Manifest, error) {
+	selector, err := newSourceSelector(ctx, client.GetTopology(), options)
 	if err != nil {
 		return nil, err
 	}
+	defer selector.close()
 	survey, err := waitForStartingNodes(ctx, client)
 	if err != nil {
 		return nil, err
@@ -34,14 +36,14 @@ func BackUpSurvivors(ctx context.Context, client *cluster.Client, options Source
 		if err != nil {
 			return nil, fmt.Errorf("shard %d has no leader, and %w", shardID, err)
 		}
-		substitutes[shardID] = backup.Substitute{NodeID: shard.SourceNodeID, WriteFile: func(ctx context.Context) (backup.ShardFile, error) {
+		substitutes[shardID] = backup.Substitute{NodeID: shard.SourceNodeID, WriteFile: func(ctx context.Context, file backup.File) (archive.ShardFile, error) {
 			switch shard.Source {
 			case SourceReplica:
-				return copyReplica(ctx, client, shard.source, nil, directory)
+				return copyReplica(ctx, client, shard.source, nil, file)
 			case SourceBackup:
-				return directory.CopyFile(ctx, *options.Backup, shardID)
+				return file.CopyShard(ctx, selector.backup.newShardReader(shardID))
 			default:
-				return directory.WriteEmptyFile(ctx, shardID)
+				return file.WriteEmpty(ctx)
 			}
 		}}
 	}

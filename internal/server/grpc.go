@@ -70,7 +70,7 @@ func isPublicMethod(method string) bool {
 func isBackupMethod(method string) bool {
 	switch method {
 	case nodev1.Node_GetStatus_FullMethodName, nodev1.Node_GetTopology_FullMethodName, adminv1.Admin_GetPlan_FullMethodName,
-		nodev1.Node_ReadShard_FullMethodName, nodev1.Node_ReadLogTail_FullMethodName, nodev1.Node_RetainLog_FullMethodName, nodev1.Node_TakeCut_FullMethodName,
+		nodev1.Node_ReadShard_FullMethodName, nodev1.Node_RetainLog_FullMethodName, nodev1.Archive_WriteSnapshot_FullMethodName,
 		nodev1.Log_ReadLog_FullMethodName, nodev1.Cuts_WatchCuts_FullMethodName:
 		return true
 	}
@@ -200,7 +200,7 @@ func (s *Server) runPrivileged(ctx context.Context, method string, handle func()
 // recordLogCall reports whether the connection has made a call before that a backup makes several times a second.
 func (c *connection) recordLogCall(method string) (isRepeat bool) {
 	switch method {
-	case nodev1.Node_ReadLogTail_FullMethodName, nodev1.Log_ReadLog_FullMethodName:
+	case nodev1.Log_ReadLog_FullMethodName:
 		return c.hasReadLog.Swap(true)
 	case nodev1.Node_RetainLog_FullMethodName:
 		return c.hasRetainedLog.Swap(true)

@@ -28,6 +28,7 @@ import (
 	"github.com/dorellpay/onelog/internal/settings"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/marker"
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
 )
 
 // gcPercent lets the heap grow to five times its live size, until the memory
@@ -120,6 +121,7 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var((*settings.Size)(&config.Node.LogReplayBudget), "log-replay-budget", "unflushed log that a restart may have to replay"+formatDefaultSize(node.DefaultLogReplayBudget))
 	flags.Var((*settings.Size)(&config.Node.LogRetentionBudget), "log-retention-budget", "log that is kept for lagging followers"+formatDefaultSize(node.DefaultLogRetentionBudget))
 	flags.Var((*settings.Size)(&config.Node.SnapshotRate), "snapshot-rate", "bytes per second for snapshots, in each direction"+formatDefaultSize(node.DefaultSnapshotRate))
+	flags.StringVar(&config.Node.BackupLocation, "backup-location", "", "shared directory or s3:// `URL` below which the node writes and reads its own parts of backups (default: none)")
 	flags.IntVar(&config.Node.WorkerCount, "workers", 0, "goroutines that run Raft groups (0: derived from --cpus)")
 	flags.IntVar(&o.cpuCount, "cpus", 0, "cores to use (0: all)")
 	flags.DurationVar(&config.Cluster.ReplacementDelay, "replacement-delay", cluster.DefaultReplacementDelay, "downtime after which a node's replicas are rebuilt elsewhere")
@@ -138,6 +140,8 @@ func (o *serverOptions) completeConfig() (err error) {
 	switch {
 	case config.Node.DataDirectory == "":
 		return errors.New("--data-dir is required")
+	case config.Node.BackupLocation != "" && !objectstore.IsWithin(config.Node.BackupLocation, config.Node.BackupLocation):
+		return errors.Join(errors.New("--backup-location must be an absolute path or an s3:// URL"), objectstore.CheckLocation(config.Node.BackupLocation))
 	case config.Node.MemoryBudget == 0:
 		return errors.New("--memory-budget must be positive")
 	case o.cpuCount < 0 || config.Node.WorkerCount < 0 || config.Cluster.ReplacementDelay < 0:

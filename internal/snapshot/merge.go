@@ -2,72 +2,72 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
-	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+// RecordReader returns the next record in engine key order, or a nil key at the end. Both are valid until the next call.
+type RecordReader = func() (key, record []byte, _ error)
+
+// NewTableReader returns the records of a memtable that no longer changes.
+func NewTableReader(table *memtable.Table) RecordReader {
+	cursor := table.NewCursor(nil, bytes.Repeat([]byte{0xFF}, keyspace.PrefixSize))
+	return func() (key, record []byte, _ error) {
+		if cursor.GetCount() > 0 {
+			key, record = cursor.GetEntry()
+			cursor.Advance()
+		}
+		return key, record, nil
+	}
+}
 
 // Changes turn a snapshot into a later one, or into a part of itself. Each field may be nil.
 type Changes struct {
 	// State replaces the snapshot's state.
 	State *nodev1.AppliedState
 	// Records replace those with the same engine keys. An empty one is a deletion.
-	Records *memtable.Table
+	Records RecordReader
 	// KeepsKey selects records by engine key.
 	KeepsKey func(key []byte) bool
 }
 
 // Merge sends the stream of receive with changes. As Write does, it omits the records that have expired at the
 // resulting shard time. It sends only data that Read has verified.
-func Merge(ctx context.Context, receive ReceiveFunc, changes Changes, send SendFunc) error {
-	seal, cursor := newSealer(send), &memtable.Cursor{}
+func Merge(ctx context.Context, receive ReceiveFunc, changes Changes, send SendFunc) (err error) {
+	var changedKey, changedRecord []byte
 	if changes.Records != nil {
-		cursor = changes.Records.NewCursor(nil, bytes.Repeat([]byte{0xFF}, keyspace.PrefixSize))
+		if changedKey, changedRecord, err = changes.Records(); err != nil {
+			return err
+		}
 	}
-	var version uint64
+	writer := NewWriter(send)
 	var shardTime shardtime.Time
-	var records []byte
 	addRecord := func(key, encoded []byte) error {
 		if !isLive(key, encoded, &shardTime) || changes.KeepsKey != nil && !changes.KeepsKey(key) {
 			return nil
 		}
-		if records = wire.AppendBytes(wire.AppendBytes(records, key), encoded); len(records) < chunkSize {
-			return nil
-		}
-		chunk := &nodev1.SnapshotChunk{Records: records}
-		records = records[:0]
-		return seal(chunk)
+		return writer.AddRecord(key, encoded)
 	}
 	// addChanges adds the changes up to lastKey, or all if that is nil.
 	addChanges := func(lastKey []byte) (hasLastKey bool, err error) {
-		for ; err == nil && cursor.GetCount() > 0; cursor.Advance() {
-			key, encoded := cursor.GetEntry()
-			if lastKey != nil && bytes.Compare(key, lastKey) > 0 {
-				break
+		for err == nil && changedKey != nil && (lastKey == nil || bytes.Compare(changedKey, lastKey) <= 0) {
+			if hasLastKey, err = bytes.Equal(changedKey, lastKey), addRecord(changedKey, changedRecord); err == nil {
+				changedKey, changedRecord, err = changes.Records()
 			}
-			hasLastKey, err = bytes.Equal(key, lastKey), addRecord(key, encoded)
 		}
 		return hasLastKey, err
 	}
-	observeVersion := func() (*nodev1.SnapshotChunk, error) {
-		chunk, err := receive()
-		if chunk.GetState() != nil {
-			version = GetVersion(chunk)
-		}
-		return chunk, err
-	}
-	sendState := func(state *nodev1.AppliedState) error {
-		if changes.State != nil {
-			state = changes.State
-		}
+	editState := func(state *nodev1.AppliedState) (*nodev1.AppliedState, error) {
+		state = cmp.Or(changes.State, state)
 		shardTime = shardtime.FromState(state)
-		return seal(newFirstChunk(uint32(version), state))
+		return state, nil
 	}
-	_, err := Read(ctx, ObserveState(observeVersion, sendState), nil, func(key, encoded []byte) error {
+	_, err = Read(ctx, writer.CopyState(receive, editState), nil, func(key, encoded []byte) error {
 		isReplaced, err := addChanges(key)
 		if err != nil || isReplaced {
 			return err
@@ -80,7 +80,7 @@ func Merge(ctx context.Context, receive ReceiveFunc, changes Changes, send SendF
 	if err != nil {
 		return err
 	}
-	return seal(&nodev1.SnapshotChunk{Records: records, Last: true})
+	return writer.Finish()
 }
 
 // isLive keeps a malformed record, which its reader then reports.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
@@ -78,7 +78,7 @@ func TestCommands_LetOneOfSeveralWriteADestination(t *testing.T) {
 	require.NoError(t, os.Mkdir(backupPath, 0o700))
 	timeout := "--timeout=" + devtest.GetTimeout(t).String()
 	for lockPath, arguments := range map[string][]string{
-		filepath.Join(backupPath, backup.LockName):         {"backup", backupPath, timeout},
+		filepath.Join(backupPath, archive.LockName):        {"backup", backupPath, timeout},
 		exportPath + disk.LockSuffix:                       {"export", exportPath, timeout},
 		filepath.Join(directory, "ca.key"+disk.LockSuffix): {"cert", "ca", "--dir", directory},
 	} {

@@ -146,7 +146,7 @@ func TestBackupRole_ReadsEverythingAndChangesNothing(t *testing.T) {
 
 	connection := c.servers[0].dialGRPC(t, c.loadConfig(t, "nightly"))
 	var allowed []string
-	for _, service := range []grpc.ServiceDesc{nodev1.Node_ServiceDesc, nodev1.Log_ServiceDesc, nodev1.Cuts_ServiceDesc, adminv1.Admin_ServiceDesc} {
+	for _, service := range []grpc.ServiceDesc{nodev1.Node_ServiceDesc, nodev1.Archive_ServiceDesc, nodev1.Log_ServiceDesc, nodev1.Cuts_ServiceDesc, adminv1.Admin_ServiceDesc} {
 		var names []string
 		for _, method := range service.Methods {
 			names = append(names, method.MethodName)
@@ -161,7 +161,7 @@ func TestBackupRole_ReadsEverythingAndChangesNothing(t *testing.T) {
 			}
 		}
 	}
-	require.ElementsMatch(t, []string{"GetStatus", "GetTopology", "GetPlan", "ReadShard", "ReadLogTail", "RetainLog", "TakeCut", "ReadLog", "WatchCuts"}, allowed)
+	require.ElementsMatch(t, []string{"GetStatus", "GetTopology", "GetPlan", "ReadShard", "RetainLog", "WriteSnapshot", "ReadLog", "WatchCuts"}, allowed)
 
 	var logs string
 	for _, s := range c.servers {

@@ -20,9 +20,9 @@ var layers = [][]string{
 	{"storage", "txn"},
 	{"kv", "snapshot", "transport"},
 	{"consensus"},
-	{"shard"},
+	{"shard", "archive"},
 	{"node/datadir", "node/health", "node/transfer"},
-	{"node/repair"},
+	{"node/parts", "node/repair"},
 	{"node"},
 	{"cluster"},
 	{"logreader"},
@@ -79,10 +79,10 @@ func TestConsensus_DoesNotDependOnRequests(t *testing.T) {
 	require.NotContains(t, dependencies, modulePrefix+"internal/request")
 }
 
-func TestClient_LinksNeitherRaftNorPebble(t *testing.T) {
+func TestClient_LinksNoLibraryOfTheServer(t *testing.T) {
 	dependencies := listPackages(t, "Deps", "client")[modulePrefix+"client"]
 	require.Contains(t, dependencies, modulePrefix+"internal/router")
 	for _, dependency := range dependencies {
-		require.NotRegexp(t, `^(go\.etcd\.io/raft|github\.com/cockroachdb/pebble)`, dependency)
+		require.NotRegexp(t, `^(go\.etcd\.io/raft|github\.com/cockroachdb/pebble|github\.com/minio|filippo\.io)`, dependency)
 	}
 }

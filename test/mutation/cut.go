@@ -34,13 +34,8 @@ var cutMutations = []mutation{
 	},
 	{
 		name:         "backup_replays_no_log",
-		replacements: []replacement{{"internal/backup/replay.go", "changes.State, changes.Records = pass.Export()", "changes.State, _ = pass.Export()"}},
+		replacements: []replacement{{"internal/archive/replay.go", "Records: mergeRuns(runs)}", "Records: mergeRuns(runs[:0])}"}},
 		tests:        slowCutTest,
-	},
-	{
-		name:         "backup_copies_log_only_at_end",
-		replacements: []replacement{{"internal/backup/cut.go", "logCopyInterval = 250 * time.Millisecond", "logCopyInterval = time.Hour"}},
-		tests:        []testName{{"internal/testkit/sim", "TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot"}},
 	},
 	{
 		name:         "log_ignores_its_readers",
@@ -48,9 +43,8 @@ var cutMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestBackup_ResumesAfterADowntimeThatOnlyTheRetentionBudgetCovers"}},
 	},
 	{
-		name: "backup_keeps_deleted_records",
-		replacements: []replacement{{"internal/snapshot/merge.go", "if err != nil || isReplaced {", "if err != nil || isReplaced && !isDeleted(key) {"},
-			{"internal/snapshot/merge.go", "var version uint64", "var version uint64\nisDeleted := func(key []byte) bool { record, _ := changes.Records.Get(key); return len(record) == 0 }"}},
-		tests: []testName{{"internal/testkit/sim", "TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot"}},
+		name:         "backup_keeps_deleted_records",
+		replacements: []replacement{{"internal/archive/run.go", "if key != nil {", "if len(record) > 0 {"}},
+		tests:        []testName{{"internal/testkit/sim", "TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot"}},
 	},
 }

@@ -8,8 +8,8 @@ var ignoreReportedTimes = replacement{"internal/clock/cluster.go", "case len(c.r
 var timeMutations = []mutation{
 	{
 		name:         "restore_drops_expiry_delays",
-		replacements: []replacement{{"internal/backup/install.go", "delay.EndTimeMs > source.ShardTimeMs", "false"}},
-		tests:        []testName{{"internal/backup", "TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource"}},
+		replacements: []replacement{{"internal/archive/history.go", "delay.EndTimeMs > source.ShardTimeMs", "false"}},
+		tests:        []testName{{"internal/archive", "TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource"}},
 	},
 	{
 		name:         "recover_ignores_lost_clocks",

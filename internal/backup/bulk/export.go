@@ -13,7 +13,6 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/wire"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
@@ -21,6 +20,8 @@ const (
 	blockSize = 64 << 10
 	// shardsPerNode interleaves many shards, which an import then writes concurrently.
 	shardsPerNode = cluster.MaxReadsPerNode
+	// localShardCount does the same for the shards of a backup.
+	localShardCount = 32
 )
 
 // ExportSummary counts what Export has written.
@@ -58,6 +59,8 @@ func (e *Exporter) writeBoundary(name string) error {
 type ExportOptions struct {
 	// Scratch is an empty directory for a copy of the exported records. The caller deletes its files.
 	Scratch backup.Directory
+	// ReplayDirectory is the parameter of backup.NewReplayOptions.
+	ReplayDirectory string
 	// Prefix selects the data records whose keys begin with it, and no idempotency record, unless it is empty.
 	Prefix []byte
 	// OnProgress may be nil.
@@ -73,56 +76,69 @@ type recordSource func(ctx context.Context, shardID uint32, visit func(keyspace.
 
 // Export writes a version_counter line, one line per record in no particular order, and the last line.
 // The records are those of one cut, if the cluster supports cuts.
-func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, options ExportOptions) (_ ExportSummary, err error) {
-	topology, onProgress := admin.GetTopology(), options.OnProgress
-	var readRecords recordSource = func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
-		return backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, visit)
+func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, options ExportOptions) (ExportSummary, error) {
+	topology := admin.GetTopology()
+	if !cluster.SupportsCuts(topology) {
+		readRecords := func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
+			return backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, visit)
+		}
+		getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
+		return e.exportShards(ctx, len(topology.Shards)-1, getLeader, shardsPerNode, readRecords, &options)
 	}
-	if cluster.SupportsCuts(topology) {
-		if readRecords, err = e.copyToScratch(ctx, admin, &options); err != nil {
+	// No record is final before the cut, which follows all snapshots.
+	copyOptions := backup.CopyOptions{OnProgress: options.OnProgress, IsTemporary: true}
+	if len(options.Prefix) > 0 {
+		copyOptions.KeepsKey = func(key []byte) bool {
+			return len(key) < keyspace.PrefixSize || options.selectsRecord(keyspace.GetKind(key), key[keyspace.PrefixSize:])
+		}
+	}
+	if _, err := backup.CopyAtCut(ctx, admin, options.Scratch, copyOptions); err != nil {
+		return e.summary, err
+	}
+	options.OnProgress = nil
+	return e.ExportBackup(ctx, options.Scratch, time.Time{}, options)
+}
+
+// ExportBackup is Export for the restore point of directory that until selects, as in archive.FindPoint.
+func (e *Exporter) ExportBackup(ctx context.Context, directory backup.Directory, until time.Time, options ExportOptions) (ExportSummary, error) {
+	source, err := directory.OpenSource(ctx, until, backup.NewReplayOptions(options.ReplayDirectory))
+	if err != nil {
+		return e.summary, err
+	}
+	defer source.Close()
+	e.summary.CutTime = source.Point.CutTime
+	cut := kv.NewCut()
+	for _, file := range source.Point.Shards {
+		state, err := source.ReadState(ctx, file.ShardID)
+		if err != nil {
 			return e.summary, err
 		}
-		onProgress = nil
+		cut.AddShard(file.ShardID, state)
 	}
-	var shardIDs []uint32
-	for id := 1; id < len(topology.Shards); id++ {
-		shardIDs = append(shardIDs, uint32(id))
+	readRecords := func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
+		readStored := func(visit kv.RecordVisitor) error {
+			return backup.VisitRecords(ctx, source, shardID, e.writeVersionCounter, visit)
+		}
+		return cut.VisitRecords(shardID, backup.VersionGap, readStored, visit)
 	}
-	getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
-	err = cluster.ForEachShard(ctx, shardIDs, getLeader, shardsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
-		return e.exportShard(ctx, shardID, readRecords, &options)
+	return e.exportShards(ctx, len(source.Point.Shards), func(uint32) []uint32 { return []uint32{0} }, localShardCount, readRecords, &options)
+}
+
+// exportShards reads up to perNodeLimit shards of a node at a time, and ends the export.
+func (e *Exporter) exportShards(ctx context.Context, shardCount int, getNodeIDs func(shardID uint32) []uint32, perNodeLimit int,
+	readRecords recordSource, options *ExportOptions,
+) (ExportSummary, error) {
+	shardIDs := make([]uint32, shardCount)
+	for index := range shardIDs {
+		shardIDs[index] = uint32(index + 1)
+	}
+	err := cluster.ForEachShard(ctx, shardIDs, getNodeIDs, perNodeLimit, options.OnProgress, func(ctx context.Context, shardID uint32) error {
+		return e.exportShard(ctx, shardID, readRecords, options)
 	})
 	if err == nil {
 		err = e.writeBoundary(exportEnd)
 	}
 	return e.summary, err
-}
-
-// copyToScratch precedes the first record, because no record is final before the cut, which follows all snapshots.
-func (e *Exporter) copyToScratch(ctx context.Context, admin *cluster.Client, options *ExportOptions) (_ recordSource, err error) {
-	var keepsKey func([]byte) bool
-	if len(options.Prefix) > 0 {
-		keepsKey = func(key []byte) bool {
-			return len(key) < keyspace.PrefixSize || options.selectsRecord(keyspace.GetKind(key), key[keyspace.PrefixSize:])
-		}
-	}
-	_, e.summary.CutTime, err = backup.CopyAtCut(ctx, admin, options.Scratch, backup.CopyOptions{KeepsKey: keepsKey, OnProgress: options.OnProgress})
-	cutTime, cut := e.summary.CutTime, kv.NewCut()
-	for shardID := uint32(1); err == nil && int(shardID) < len(admin.GetTopology().Shards); shardID++ {
-		var state *nodev1.AppliedState
-		if state, err = options.Scratch.ReadState(ctx, shardID); err == nil {
-			cut.AddShard(shardID, state)
-		}
-	}
-	return func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
-		readStored := func(visit kv.RecordVisitor) error {
-			return options.Scratch.VisitRecords(ctx, shardID, cutTime, e.writeVersionCounter, visit)
-		}
-		if err := cut.VisitRecords(shardID, backup.VersionGap, readStored, visit); err != nil {
-			return err
-		}
-		return options.Scratch.FS.Remove(options.Scratch.GetShardPath(shardID))
-	}, err
 }
 
 func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords recordSource, options *ExportOptions) error {

@@ -85,6 +85,26 @@ func (s *Service) ReceiveSnapshot(ctx context.Context, abort context.CancelCause
 		return err
 	}
 	target := header.Target
+	return s.runInReceiveSlot(ctx, target, func() error {
+		progress := &nodev1.InstallProgress{IsPulling: len(target.Sources) > 0}
+		if err := stream.Send(progress); err != nil {
+			return err
+		}
+		if priority.LowerPermanently(); !progress.IsPulling {
+			return s.installSnapshot(ctx, target, receive, nil)
+		}
+		reportTime := time.Now()
+		return s.pullSnapshot(ctx, abort, target, func() {
+			if time.Since(reportTime) > transport.ResponseTimeout {
+				// A failed Send also ends ctx.
+				reportTime, _ = time.Now(), stream.Send(progress)
+			}
+		})
+	})
+}
+
+// runInReceiveSlot refuses a target of another store, and counts install as one of the node's incoming transfers.
+func (s *Service) runInReceiveSlot(ctx context.Context, target *nodev1.SnapshotTarget, install func() error) error {
 	if target.GetClusterId() != s.config.Identity.ClusterId || target.StoreId != s.config.Identity.StoreId || target.ShardId > s.config.ShardCount {
 		return fmt.Errorf("%w: the snapshot is for shard %d of store %016x in cluster %016x, but this is store %016x in cluster %016x",
 			consensus.ErrRefused, target.GetShardId(), target.GetStoreId(), target.GetClusterId(), s.config.Identity.StoreId, s.config.Identity.ClusterId)
@@ -93,20 +113,7 @@ func (s *Service) ReceiveSnapshot(ctx context.Context, abort context.CancelCause
 		return err
 	}
 	defer s.receiveSlots.Release(1)
-	progress := &nodev1.InstallProgress{IsPulling: len(target.Sources) > 0}
-	if err := stream.Send(progress); err != nil {
-		return err
-	}
-	if priority.LowerPermanently(); !progress.IsPulling {
-		return s.installSnapshot(ctx, target, receive, nil)
-	}
-	reportTime := time.Now()
-	return s.pullSnapshot(ctx, abort, target, func() {
-		if time.Since(reportTime) > transport.ResponseTimeout {
-			// A failed Send also ends ctx.
-			reportTime, _ = time.Now(), stream.Send(progress)
-		}
-	})
+	return install()
 }
 
 func (s *Service) pullSnapshot(ctx context.Context, abort context.CancelCauseFunc, target *nodev1.SnapshotTarget, reportProgress func()) error {

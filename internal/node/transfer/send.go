@@ -37,6 +37,13 @@ func (s *Service) RunInSendSlot(ctx context.Context, send func() error) error {
 func (s *Service) SendShard(
 	ctx context.Context, abort context.CancelCauseFunc, shard uint32, captureState CaptureFunc, send snapshot.SendFunc,
 ) error {
+	return s.runInReadSlot(ctx, func() error {
+		return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, limitSendTime(send, ProgressTimeout, abort))
+	})
+}
+
+// runInReadSlot counts read as one of the snapshots for commands, or returns snapshot.ErrBusy.
+func (s *Service) runInReadSlot(ctx context.Context, read func() error) error {
 	// The caller cannot tell a longer wait from a hung node.
 	slotCtx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout/2)
 	defer cancel()
@@ -44,7 +51,7 @@ func (s *Service) SendShard(
 		return snapshot.ErrBusy
 	}
 	defer s.shardReadSlots.Release(1)
-	return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, limitSendTime(send, ProgressTimeout, abort))
+	return read()
 }
 
 // pacing tells who determines the duration of a stream.

@@ -31,11 +31,16 @@ func UpdateChecksum(checksum uint32, data []byte) uint32 {
 // The file and its directory entry are durable on return. Calls for one path
 // must not be concurrent.
 func WriteFile(fs FS, path string, version uint32, payload []byte) error {
+	return ReplaceFile(fs, path, EncodeFile(version, payload))
+}
+
+// EncodeFile returns the content that WriteFile stores.
+func EncodeFile(version uint32, payload []byte) []byte {
 	data := make([]byte, fileHeaderSize, fileHeaderSize+len(payload))
 	data = append(data, payload...)
 	binary.LittleEndian.PutUint32(data[4:], version)
 	binary.LittleEndian.PutUint32(data, UpdateChecksum(0, data[4:]))
-	return ReplaceFile(fs, path, data)
+	return data
 }
 
 // ReplaceFile is WriteFile for data that has its own checksum and version.
@@ -77,6 +82,11 @@ func ReadVersionedFile(fs FS, path string, maxVersion uint32) (payload []byte, v
 	if err != nil {
 		return nil, 0, err
 	}
+	return DecodeFile(path, data, maxVersion)
+}
+
+// DecodeFile is ReadVersionedFile for the content of the file at path.
+func DecodeFile(path string, data []byte, maxVersion uint32) (payload []byte, version uint32, err error) {
 	if !hasValidChecksum(data) {
 		return nil, 0, fmt.Errorf("read %s: checksum mismatch: %w", path, ErrCorrupt)
 	}

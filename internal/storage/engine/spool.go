@@ -27,14 +27,21 @@ func (e *Engine) NewSpool() *Spool {
 	return &Spool{engine: e, path: e.fs.PathJoin(e.options.Directory, stagingDirectory, fmt.Sprintf("%d.spool", e.stagingCount.Add(1)))}
 }
 
+func (s *Spool) createFile() error {
+	file, err := s.engine.options.FS.Create(s.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		s.file = file
+	}
+	return err
+}
+
 // AppendMessage never uses the free-space reserve.
-func (s *Spool) AppendMessage(message []byte) (err error) {
+func (s *Spool) AppendMessage(message []byte) error {
 	if err := s.engine.checkFreeSpace(uint64(len(message))); err != nil {
 		return err
 	}
 	if s.file == nil {
-		if s.file, err = s.engine.options.FS.Create(s.path, vfs.WriteCategoryUnspecified); err != nil {
-			s.file = nil
+		if err := s.createFile(); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
@@ -87,10 +89,17 @@ func newBackupDirectory() backup.Directory {
 	return backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}
 }
 
-func (s *simulation) readDataRecords(directory backup.Directory) map[string]string {
-	records := make(map[string]string)
+// readDataRecords replays the restore point that until selects, in runs of about one segment.
+func (s *simulation) readDataRecords(directory backup.Directory, until time.Time) map[string]string {
+	records, options := make(map[string]string), backup.NewReplayOptions("")
+	options.MemoryBytes = 1
+	source, err := directory.OpenSource(s.ctx, until, options)
+	if !assert.NoError(s.t, err) {
+		return nil
+	}
+	defer source.Close()
 	for _, shard := range s.listDataShards() {
-		assert.NoError(s.t, directory.VisitRecords(s.ctx, shard, time.Now(), func(uint64) error { return nil }, newRecordCollector(records)))
+		assert.NoError(s.t, backup.VisitRecords(s.ctx, source, shard, func(uint64) error { return nil }, newRecordCollector(records)))
 	}
 	return records
 }
@@ -106,14 +115,23 @@ func newRecordCollector(records map[string]string) func(keyspace.Kind, []byte, k
 
 // checkChains runs copyShards, and checks that directory then has a prefix of each chain's history.
 func (s *simulation) checkChains(chains []*chain, directory backup.Directory, copyShards func() error) error {
-	var minCounts []int64
-	for _, current := range chains {
-		minCounts = append(minCounts, current.acknowledgedCount.Load())
-	}
+	minCounts := listStepCounts(chains)
 	if err := copyShards(); err != nil {
 		return err
 	}
-	records := s.readDataRecords(directory)
+	s.checkChainRecords(chains, s.readDataRecords(directory, time.Time{}), minCounts, listStepCounts(chains))
+	return nil
+}
+
+func listStepCounts(chains []*chain) (counts []int64) {
+	for _, current := range chains {
+		counts = append(counts, current.acknowledgedCount.Load())
+	}
+	return counts
+}
+
+// checkChainRecords checks that records are a state at which the acknowledged steps were between minCounts and maxCounts.
+func (s *simulation) checkChainRecords(chains []*chain, records map[string]string, minCounts, maxCounts []int64) {
 	getCounter := func(key []byte) int64 {
 		value, _ := strconv.ParseInt(records[string(key)], 10, 64)
 		return value
@@ -129,10 +147,9 @@ func (s *simulation) checkChains(chains []*chain, directory backup.Directory, co
 		}
 		assert.Equal(s.t, expected, actual, "counters of chain %d", index)
 		assert.GreaterOrEqual(s.t, stepCount, minCounts[index], "steps of chain %d", index)
-		assert.LessOrEqual(s.t, stepCount, current.acknowledgedCount.Load()+1, "steps of chain %d", index)
+		assert.LessOrEqual(s.t, stepCount, maxCounts[index]+1, "steps of chain %d", index)
 		assert.LessOrEqual(s.t, getCounter(current.copyKey), actual[0], "copy of the first counter of chain %d", index)
 	}
-	return nil
 }
 
 func (s *simulation) checkBackup(ctx context.Context, admin *cluster.Client, chains []*chain, directory backup.Directory) error {
@@ -232,7 +249,7 @@ func TestBackup_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader(t *testing.T) {
 	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
 		s.requireSeveralLeaders()
 		admin := s.requireObservedClient(func(address string, request any) {
-			if _, isLogRead := request.(*nodev1.ReplicaRequest); !isLogRead && address == leader.getClientAddress() {
+			if address == leader.getClientAddress() {
 				time.Sleep(150 * time.Millisecond)
 			}
 		})
@@ -274,7 +291,7 @@ func (s *simulation) interruptBackup(admin *cluster.Client, directory backup.Dir
 	})
 	require.ErrorContains(s.t, err, "the same command resumes it")
 	_, err = backup.Verify(s.ctx, directory, nil)
-	require.ErrorIs(s.t, err, backup.ErrDamaged)
+	require.ErrorIs(s.t, err, archive.ErrDamaged)
 }
 
 func TestTakeCut_FailsIfNoMajorityConfirmsALeader(t *testing.T) {
@@ -355,7 +372,7 @@ func (s *simulation) requireCurrentRecords(directory backup.Directory) {
 	for _, shard := range s.listDataShards() {
 		require.NoError(s.t, backup.StreamRecords(s.ctx, admin, shard, func(uint64) error { return nil }, newRecordCollector(expected)))
 	}
-	actual := s.readDataRecords(directory)
+	actual := s.readDataRecords(directory, time.Time{})
 	for key, value := range actual {
 		if strings.HasPrefix(key, "value") {
 			require.True(s.t, expected[key] == value, "key %s has %.20q, expected %.20q", key, value, expected[key])
@@ -380,7 +397,7 @@ func TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot(t *testing.T) {
 	runSlowBackup(t, func(s *simulation, stopLoad func()) {
 		admin, snapshotCount := s.requireSnapshotCounter()
 		directory, truncatedCount := newBackupDirectory(), s.nodes[0].requireStatus().Counters["log_truncated_segments"]
-		_, _, err := backup.CopyAtCut(s.ctx, admin, directory, backup.CopyOptions{OnProgress: newLoadStopper(stopLoad), MaxPassBytes: 256 << 10})
+		_, err := backup.CopyAtCut(s.ctx, admin, directory, backup.CopyOptions{OnProgress: newLoadStopper(stopLoad)})
 		require.NoError(s.t, err)
 		truncatedCount = s.nodes[0].requireStatus().Counters["log_truncated_segments"] - truncatedCount
 		require.Greater(s.t, int64(truncatedCount)*s.options.segmentSize, 2*s.options.retentionBudget)
@@ -407,7 +424,8 @@ func TestBackup_ResumesAndRepeatsOnlyASnapshotWhoseLogIsLost(t *testing.T) {
 				s.requireCurrentRecords(directory)
 				names, err := directory.FS.List(directory.Path)
 				require.NoError(s.t, err)
-				require.ElementsMatch(s.t, []string{"MANIFEST", "shard-00001.snapshot", "shard-00002.snapshot"}, names)
+				slices.Sort(names)
+				require.Regexp(s.t, `^ARCHIVE MANIFEST log shard-00001-\S+\.snapshot shard-00002-\S+\.snapshot$`, strings.Join(names, " "))
 			})
 		})
 	}

@@ -163,7 +163,9 @@ func TestRecover_SkipsOrRecreatesOnlyTheShardWithoutASource(t *testing.T) {
 		shard, lost := s.selectReplicaNodes(5, 0)
 		key, directory := s.getKey(shard, "key"), s.createBackup()
 		lostVersion := s.applyOnAny(newPut(key, "lost"), s.nodes...).Results[0].Version
-		require.NoError(s.t, disk.ReplaceFile(directory.FS, directory.GetShardPath(shard), []byte("damaged")))
+		_, point, err := directory.FindPoint(s.ctx, time.Time{})
+		require.NoError(s.t, err)
+		require.NoError(s.t, disk.ReplaceFile(directory.FS, directory.FS.PathJoin(directory.Path, point.Shards[shard-1].GetName()), []byte("damaged")))
 		s.replaceMachines(lost...)
 		result, err := s.recoverWithOptions(recovery.SourceOptions{})
 		require.ErrorContains(s.t, err, "--recreate-empty")

@@ -1,4 +1,4 @@
-package backup
+package archive
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestComputeExpiryDelays_OfRepeatedRecoveriesEndWithTheLastTTL(t *testing.T) {
-	recovery, source := Installation{LastExpiryMs: 5000}, &nodev1.AppliedState{Membership: &nodev1.Membership{}}
+	recovery, source := NewHistory{LastExpiryMs: 5000}, &nodev1.AppliedState{Membership: &nodev1.Membership{}}
 	for source.ShardTimeMs = 1000; source.ShardTimeMs < 5000; source.ShardTimeMs += 1000 {
 		source.Membership.ExpiryDelays = recovery.computeExpiryDelays(source)
 		require.Equal(t, []*nodev1.ExpiryDelay{{DelayMs: clock.MaxDeviationMs, EndTimeMs: 5000}}, source.Membership.ExpiryDelays)
@@ -20,7 +20,7 @@ func TestComputeExpiryDelays_OfRepeatedRecoveriesEndWithTheLastTTL(t *testing.T)
 
 func TestComputeExpiryDelays_OfARestoreAreOnlyThoseOfItsSource(t *testing.T) {
 	source := &nodev1.AppliedState{ShardTimeMs: 1000, LastExpiryMs: 9000, Membership: &nodev1.Membership{}}
-	require.Empty(t, Installation{}.computeExpiryDelays(source))
+	require.Empty(t, NewHistory{}.computeExpiryDelays(source))
 	source.Membership.ExpiryDelays = []*nodev1.ExpiryDelay{{DelayMs: 900, EndTimeMs: 1000}, {DelayMs: 700, EndTimeMs: 2000}, {DelayMs: 300, EndTimeMs: 3000}}
-	require.Equal(t, []*nodev1.ExpiryDelay{{DelayMs: 700, EndTimeMs: 3000}}, Installation{}.computeExpiryDelays(source))
+	require.Equal(t, []*nodev1.ExpiryDelay{{DelayMs: 700, EndTimeMs: 3000}}, NewHistory{}.computeExpiryDelays(source))
 }

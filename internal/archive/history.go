@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// NewHistory describes the first replicas of a shard that restore or recover creates.
+type NewHistory struct {
+	Membership *nodev1.Membership
+	// Source is nil for a shard that starts empty. The metadata group does, and takes its plan from the topology.
+	Source ShardReader
+	// RaiseCounter maps the source's highest record version to that of the new replicas.
+	RaiseCounter func(lastVersion uint64) uint64
+	// LastExpiryMs is the last expiry time of the source's data records. It is 0 if the source is from another cluster.
+	LastExpiryMs uint64
+	// LossTime follows the entries that the shard has lost. It is zero if all shards return to one cut.
+	LossTime time.Time
+	// FormatVersion is that of the cluster that gets the replicas.
+	FormatVersion uint32
+}
+
+// NewRestoredHistory returns the history of a shard in the cluster that restores m. It is the same whoever installs it.
+func (m *Manifest) NewRestoredHistory(topology *nodev1.Topology, membership *nodev1.Membership, source ShardReader) NewHistory {
+	history := NewHistory{
+		Membership: membership, Source: source, FormatVersion: format.GetVersion(topology),
+		RaiseCounter: func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.GetVersionGap() },
+	}
+	if m.CutTime.IsZero() {
+		history.LossTime = m.EndTime
+	}
+	return history
+}
+
+// WriteSnapshot sends the snapshot from which each replica starts.
+func (h NewHistory) WriteSnapshot(ctx context.Context, shardID uint32, send snapshot.SendFunc) error {
+	if h.Source == nil {
+		state := &nodev1.AppliedState{Index: 1, Term: 1, Membership: h.Membership}
+		if shardID != keyspace.MetadataShard {
+			state.LastVersion = h.RaiseCounter(0)
+			h.suspendShard(state)
+		}
+		return snapshot.WriteEmpty(state, send)
+	}
+	return h.Source(ctx, func(receive snapshot.ReceiveFunc) error {
+		return snapshot.Rewrite(ctx, receive, func(state *nodev1.AppliedState) {
+			membership := h.Membership.CloneVT()
+			membership.ExpiryDelays = h.computeExpiryDelays(state)
+			state.Membership = membership
+			// Lost writes may have deleted keys, so the fence is no longer valid.
+			state.LastVersion, state.ImportFence = h.RaiseCounter(state.LastVersion), nil
+			h.suspendShard(state)
+		}, send)
+	})
+}
+
+// suspendShard makes the work that may depend on lost entries wait for the operator. Earlier format versions have none.
+func (h NewHistory) suspendShard(state *nodev1.AppliedState) {
+	if h.FormatVersion > format.PreviousVersion {
+		kv.Suspend(state, uint64(max(h.LossTime.UnixMilli(), 0)))
+	}
+}
+
+// computeExpiryDelays returns one delay that covers those of source and the change to the new voters, or none.
+func (h NewHistory) computeExpiryDelays(source *nodev1.AppliedState) []*nodev1.ExpiryDelay {
+	result := &nodev1.ExpiryDelay{}
+	for _, delay := range source.Membership.GetExpiryDelays() {
+		if delay.EndTimeMs > source.ShardTimeMs {
+			result.DelayMs, result.EndTimeMs = max(result.DelayMs, delay.DelayMs), max(result.EndTimeMs, delay.EndTimeMs)
+		}
+	}
+	if h.LastExpiryMs > source.ShardTimeMs {
+		// No survivor may have measured the lost voters' clocks, so they count as late by the most that agreeing clocks can be.
+		result.DelayMs, result.EndTimeMs = clock.MaxDeviationMs, max(result.EndTimeMs, h.LastExpiryMs)
+	}
+	if result.EndTimeMs == 0 {
+		return nil
+	}
+	return []*nodev1.ExpiryDelay{result}
+}

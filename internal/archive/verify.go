@@ -1,0 +1,73 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// runConcurrently calls task for 0 to count-1, at most limit at a time, and stops at the first error.
+func runConcurrently(ctx context.Context, count, limit int, task func(ctx context.Context, index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for index := 0; index < count && groupCtx.Err() == nil; index++ {
+		group.Go(func() error { return task(groupCtx, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// getRequestLimit bounds concurrent requests, which wait for the store as well as for a core.
+func getRequestLimit() int { return max(runtime.GOMAXPROCS(0), prefetchCount) }
+
+// VerifyPart checks the stored bytes of one of partCount parts of a restore point, which together are all that it needs.
+// It needs no private key. onShard is called concurrently, after each snapshot.
+func (a *Archive) VerifyPart(ctx context.Context, point *Manifest, partIndex, partCount int, onShard func(shardID uint32)) error {
+	if point.LastSegment != 0 {
+		if _, err := a.ReadPositions(ctx, point); err != nil {
+			return err
+		}
+	}
+	firstSegment := point.GetFirstSegment()
+	objectCount := len(point.Shards) + int(point.LastSegment+1-firstSegment)
+	return runConcurrently(ctx, (objectCount+partCount-1-partIndex)/partCount, getRequestLimit(), func(ctx context.Context, offset int) error {
+		index := partIndex + offset*partCount
+		if index >= len(point.Shards) {
+			return a.VerifySegment(ctx, point.ArchiveID, firstSegment+uint64(index-len(point.Shards)))
+		}
+		err := a.VerifySnapshot(ctx, point.Shards[index])
+		if err == nil {
+			onShard(point.Shards[index].ShardID)
+		}
+		return err
+	})
+}
+
+// CheckIdentity returns ErrNoIdentity unless the private keys decrypt the restore point.
+func (a *Archive) CheckIdentity(ctx context.Context, point *Manifest) (err error) {
+	if point.IsEncrypted {
+		_, err = a.readState(ctx, point.Shards[0], true)
+	}
+	return err
+}
+
+// HasIdentities reports whether the archive was opened with a private key.
+func (a *Archive) HasIdentities() bool { return len(a.keys.identities) > 0 }
+
+// CheckManifest fails unless the archive has the manifest to which a restore point belongs.
+func (a *Archive) CheckManifest(ctx context.Context, point *Manifest) error {
+	names, err := a.requireManifests(ctx)
+	for _, name := range slices.Backward(names) {
+		manifest, err := a.ReadManifest(ctx, name)
+		if err != nil || slices.Equal(manifest.Shards, point.Shards) {
+			return err
+		}
+	}
+	return cmp.Or(err, fmt.Errorf("%s has another backup", a.location))
+}

@@ -1,0 +1,97 @@
+package snapshot
+
+import (
+	"context"
+	"io"
+
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// Writer sends a snapshot that is derived from another one.
+type Writer struct {
+	seal    SendFunc
+	records []byte
+}
+
+// NewWriter returns a Writer whose chunks go to send.
+func NewWriter(send SendFunc) *Writer { return &Writer{seal: newSealer(send)} }
+
+// CopyState returns a stream for Read. Before the first record, it sends the result of edit with the format version of receive.
+func (w *Writer) CopyState(receive ReceiveFunc, edit func(*nodev1.AppliedState) (*nodev1.AppliedState, error)) ReceiveFunc {
+	var version uint64
+	observeVersion := func() (*nodev1.SnapshotChunk, error) {
+		chunk, err := receive()
+		if chunk.GetState() != nil {
+			version = GetVersion(chunk)
+		}
+		return chunk, err
+	}
+	return ObserveState(observeVersion, func(state *nodev1.AppliedState) error {
+		state, err := edit(state)
+		if err != nil {
+			return err
+		}
+		return w.seal(newFirstChunk(uint32(version), state))
+	})
+}
+
+// AddRecord takes the records in key order.
+func (w *Writer) AddRecord(key, record []byte) error {
+	if w.records = wire.AppendBytes(wire.AppendBytes(w.records, key), record); len(w.records) < chunkSize {
+		return nil
+	}
+	chunk := &nodev1.SnapshotChunk{Records: w.records}
+	w.records = w.records[:0]
+	return w.seal(chunk)
+}
+
+// Finish sends the last chunk.
+func (w *Writer) Finish() error { return w.seal(&nodev1.SnapshotChunk{Records: w.records, Last: true}) }
+
+// CountRecords returns the number of records in a chunk.
+func CountRecords(chunk *nodev1.SnapshotChunk) (recordCount uint64, err error) {
+	if chunk.State == nil {
+		err = decodeRecords(chunk.Records, func(_, _ []byte) error {
+			recordCount++
+			return nil
+		})
+	}
+	return recordCount, err
+}
+
+// Pipe runs write on another goroutine, and passes its stream to consume. That gets the last chunk only once write has succeeded.
+func Pipe(ctx context.Context, write func(context.Context, SendFunc) error, consume func(ReceiveFunc) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	chunks := make(chan *nodev1.SnapshotChunk, 2)
+	var lastChunk *nodev1.SnapshotChunk
+	var writeErr error
+	go func() {
+		defer close(chunks)
+		writeErr = write(ctx, func(chunk *nodev1.SnapshotChunk) error {
+			if chunk = chunk.CloneVT(); chunk.Last {
+				lastChunk = chunk
+			} else {
+				chunks <- chunk
+			}
+			return ctx.Err()
+		})
+	}()
+	defer func() {
+		for cancel(); <-chunks != nil; {
+		}
+	}()
+	return consume(func() (*nodev1.SnapshotChunk, error) {
+		chunk := <-chunks
+		switch {
+		case chunk != nil:
+		case writeErr != nil:
+			return nil, writeErr
+		case lastChunk == nil:
+			return nil, io.EOF
+		default:
+			chunk, lastChunk = lastChunk, nil
+		}
+		return chunk, nil
+	})
+}

@@ -1,0 +1,120 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dorellpay/onelog/internal/retry"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+)
+
+// directoryStore has one file per object. Every error of the file system is permanent.
+type directoryStore struct {
+	fs   disk.FS
+	root string
+}
+
+// fileWriter copies its argument, which vfs.File.Write may modify.
+type fileWriter struct {
+	file   vfs.File
+	buffer []byte
+}
+
+func (w *fileWriter) Write(data []byte) (int, error) {
+	w.buffer = append(w.buffer[:0], data...)
+	size, err := w.file.Write(w.buffer)
+	return size, retry.MarkPermanent(err)
+}
+
+// createFile writes a temporary file, whose name no other process has, and lets publish give it the object's name.
+func (d directoryStore) createFile(name string, write func(io.Writer) error, publish func(temporaryPath, finalPath string) error) error {
+	finalPath := d.fs.PathJoin(d.root, name)
+	directory, temporaryPath := d.fs.PathDir(finalPath), finalPath+"."+rand.Text()[:8]+disk.TemporarySuffix
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if errors.Is(err, os.ErrNotExist) {
+		if err = disk.MakeDirectory(d.fs, directory); err == nil {
+			file, err = d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+		}
+	}
+	if err != nil {
+		return retry.MarkPermanent(err)
+	}
+	if err = write(&fileWriter{file: file}); err != nil {
+		_ = file.Close()
+	} else if err = retry.MarkPermanent(errors.Join(file.Sync(), file.Close())); err == nil {
+		err = retry.MarkPermanent(publish(temporaryPath, finalPath))
+	}
+	_ = d.fs.Remove(temporaryPath)
+	if err != nil {
+		return err
+	}
+	return retry.MarkPermanent(disk.SyncDirectory(d.fs, directory))
+}
+
+func (d directoryStore) Create(_ context.Context, name string, write func(io.Writer) error) error {
+	return d.createFile(name, write, d.fs.Rename)
+}
+
+func (d directoryStore) CreateExclusive(_ context.Context, name string, data []byte) error {
+	writeData := func(output io.Writer) error {
+		_, err := bytes.NewReader(data).WriteTo(output)
+		return err
+	}
+	return d.createFile(name, writeData, func(temporaryPath, finalPath string) error {
+		err := d.fs.Link(temporaryPath, finalPath)
+		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
+			// A file system without hard links excludes only the calls that do not overlap.
+			if _, err = d.fs.Stat(finalPath); errors.Is(err, os.ErrNotExist) {
+				return d.fs.Rename(temporaryPath, finalPath)
+			}
+			err = errors.Join(err, os.ErrExist)
+		}
+		if errors.Is(err, os.ErrExist) {
+			return fmt.Errorf("create %s: %w", finalPath, ErrExists)
+		}
+		return err
+	})
+}
+
+func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {
+	file, err := d.fs.Open(d.fs.PathJoin(d.root, name))
+	return file, retry.MarkPermanent(err)
+}
+
+func (d directoryStore) List(_ context.Context, prefix, startAfter string) (objects []Object, _ error) {
+	directory, _ := path.Split(prefix)
+	names, err := d.fs.List(d.fs.PathJoin(d.root, directory))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, retry.MarkPermanent(err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if name = directory + name; !strings.HasPrefix(name, prefix) || name <= startAfter {
+			continue
+		}
+		info, err := d.fs.Stat(d.fs.PathJoin(d.root, name))
+		if err == nil {
+			objects = append(objects, Object{name, info.Size()})
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, retry.MarkPermanent(err)
+		}
+	}
+	return objects, nil
+}
+
+func (d directoryStore) Remove(_ context.Context, name string) error {
+	if err := d.fs.Remove(d.fs.PathJoin(d.root, name)); !errors.Is(err, os.ErrNotExist) {
+		return retry.MarkPermanent(err)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+// Package objectstore stores named objects in a directory or under an s3:// URL.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+)
+
+// ErrExists means that CreateExclusive has found another object with its name.
+var ErrExists = errors.New("the object exists")
+
+// Object describes a stored object.
+type Object struct {
+	Name      string
+	SizeBytes int64
+}
+
+// Store is safe for concurrent use. Names are relative, with slashes.
+//
+// Invariants: an object appears whole or not at all, and is durable once the call that creates it has returned.
+// An error that no retry fixes is marked with retry.MarkPermanent.
+type Store interface {
+	// Create stores what write produces, unless write fails. It replaces an object with that name.
+	Create(ctx context.Context, name string, write func(io.Writer) error) error
+	// CreateExclusive returns ErrExists instead of replacing an object. Of concurrent calls, one succeeds.
+	CreateExclusive(ctx context.Context, name string, data []byte) error
+	// Open returns an error that wraps os.ErrNotExist for an absent object.
+	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// List returns, ordered by name, the objects whose names begin with prefix and exceed startAfter. It does not
+	// descend below prefix's directory, and may include subdirectories and the temporary files of a failed Create.
+	List(ctx context.Context, prefix, startAfter string) ([]Object, error)
+	// Remove accepts an absent object.
+	Remove(ctx context.Context, name string) error
+}
+
+// IsURL reports whether location names a bucket rather than a directory.
+func IsURL(location string) bool { return strings.HasPrefix(location, s3Scheme) }
+
+// CheckLocation refuses a location that is neither a local path nor a well-formed s3:// URL.
+func CheckLocation(location string) error {
+	if !IsURL(location) {
+		return disk.CheckPath(location)
+	}
+	_, _, err := parseURL(location)
+	return err
+}
+
+// Open returns the store at location, which is an s3:// URL or a directory of fs. It does no I/O on it.
+func Open(fs disk.FS, location string) (Store, error) {
+	if IsURL(location) {
+		return openBucket(location)
+	}
+	return directoryStore{fs, location}, disk.CheckPath(location)
+}
+
+// IsWithin reports whether location is root or lies below it. A relative path lies below nothing.
+func IsWithin(root, location string) bool {
+	if IsURL(root) != IsURL(location) || CheckLocation(location) != nil || !IsURL(location) && !path.IsAbs(location) {
+		return false
+	}
+	return root != "" && strings.HasPrefix(path.Clean(location)+"/", strings.TrimSuffix(path.Clean(root), "/")+"/")
+}
+
+// ReadObject returns the first maxSize bytes of an object.
+func ReadObject(ctx context.Context, store Store, name string, maxSize int64) ([]byte, error) {
+	reader, err := store.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(io.LimitReader(reader, maxSize))
+}
