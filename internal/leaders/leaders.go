@@ -42,6 +42,13 @@ func (t *Table) DeleteShard(shardID uint32) {
 	wakeup.Signal(t.changed)
 }
 
+// GetLeader returns the zero Leader unless a local replica knows one.
+func (t *Table) GetLeader(shardID uint32) Leader {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.leaders[shardID]
+}
+
 // GetChangeSignal returns the channel that wakes the table's only reader after a change.
 func (t *Table) GetChangeSignal() <-chan struct{} { return t.changed }
 

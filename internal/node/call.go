@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -11,8 +12,11 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// callFormatVersion is the first format version whose nodes all accept a connection for calls.
-const callFormatVersion = 5
+const (
+	// callFormatVersion is the first format version whose nodes all accept a connection for calls.
+	callFormatVersion    = 5
+	sharedTimeoutDivisor = 16
+)
 
 // CallSender delivers a validated request of class to the leader of a data shard, until the deadline of ctx.
 // It does not block, and calls done exactly once, on any goroutine.
@@ -43,25 +47,75 @@ func (b *callBudget) releaseBytes(target uint32, size int) {
 	b.bytesByShard[target] -= size
 }
 
+// pendingCall is a call from Host.Call until the worker has taken its response.
+type pendingCall struct {
+	worker *worker
+	source *shard.Shard
+	call   *shard.Call
+	// size is the call's charge for target, or 0 if it has none.
+	target   uint32
+	size     int
+	response *onelogv1.Response
+}
+
+// callQueue collects the calls of a worker's cycle, so that those to one node leave in one batch.
+type callQueue struct {
+	budgets [request.ClassCount]callBudget
+	unsent  []*pendingCall
+	// ctx serves the calls with timeout that start before renewalTime of worker.now. A context per call would cost a timer each.
+	ctx         context.Context
+	timeout     time.Duration
+	renewalTime int64
+}
+
 // Call implements shard.Host. Every response, also a refusal by this node, passes through the inbox.
 func (w *worker) Call(r *shard.Shard, call *shard.Call) {
-	resumeCall := func(response *onelogv1.Response) {
-		r.ResumeCall(call, response)
-		w.markShardDirty(r.GetShard())
-	}
-	target, size, failure := w.admitCall(call)
-	if failure != nil {
-		w.post(func() { resumeCall(request.NewRefusal(call.Request.Id, failure)) })
+	pending := &pendingCall{worker: w, source: r, call: call}
+	var failure *onelogv1.Error
+	if pending.target, pending.size, failure = w.admitCall(call); failure != nil {
+		pending.postResponse(request.NewRefusal(call.Request.Id, failure))
 		return
 	}
-	ctx, cancel := context.WithTimeout(w.store.ctx, call.Timeout)
-	w.store.config.SendCall(ctx, call.Class, target, call.Request, func(response *onelogv1.Response) {
-		cancel()
-		w.post(func() {
-			w.callBudgets[call.Class].releaseBytes(target, size)
-			resumeCall(response)
-		})
-	})
+	w.calls.unsent = append(w.calls.unsent, pending)
+}
+
+func (w *worker) dispatchCalls() {
+	for _, pending := range w.calls.unsent {
+		call := pending.call
+		w.store.config.SendCall(w.getCallContext(call.Timeout), call.Class, pending.target, call.Request, pending.postResponse)
+	}
+	clear(w.calls.unsent)
+	w.calls.unsent = w.calls.unsent[:0]
+}
+
+// getCallContext returns a context that ends after timeout, or up to 1/sharedTimeoutDivisor of that later.
+func (w *worker) getCallContext(timeout time.Duration) context.Context {
+	q := &w.calls
+	if timeout != q.timeout || w.now >= q.renewalTime {
+		margin := timeout / sharedTimeoutDivisor
+		ctx, cancel := context.WithTimeout(w.store.ctx, timeout+margin)
+		context.AfterFunc(ctx, cancel)
+		q.ctx, q.timeout, q.renewalTime = ctx, timeout, w.now+margin.Milliseconds()
+	}
+	return q.ctx
+}
+
+// postResponse runs on any goroutine.
+func (c *pendingCall) postResponse(response *onelogv1.Response) {
+	w := c.worker
+	c.response = response
+	w.mutex.Lock()
+	w.inbox.calls = append(w.inbox.calls, c)
+	w.mutex.Unlock()
+	w.signal()
+}
+
+func (w *worker) resumeCall(pending *pendingCall) {
+	if pending.size != 0 {
+		w.calls.budgets[pending.call.Class].releaseBytes(pending.target, pending.size)
+	}
+	pending.source.ResumeCall(pending.call, pending.response)
+	w.markShardDirty(pending.source.GetShard())
 }
 
 // admitCall returns the shard that a call goes to, and its charge.
@@ -71,14 +125,17 @@ func (w *worker) admitCall(call *shard.Call) (target uint32, size int, failure *
 			"a request across shards needs format version %d, and the cluster has %d: finish the upgrade", callFormatVersion, version)
 	}
 	message := call.Request
-	slot, failure := request.Validate(message)
-	if failure != nil {
-		return 0, 0, failure
+	// The operations of a step were validated with their transaction.
+	slot := uint16(message.Step.GetSlot())
+	if message.Step == nil {
+		if slot, failure = request.Validate(message); failure != nil {
+			return 0, 0, failure
+		}
 	}
 	message.MaxResultSize = max(message.MaxResultSize, request.SmallResultSize)
 	// The request is held in both its forms.
 	target, size = keyspace.GetShard(slot, w.store.shardCount), taskOverhead+2*message.SizeVT()+int(message.MaxResultSize)
-	isAcquired := w.callBudgets[call.Class].tryAcquire(target, size, w.queueLimit/shardClassDivisor)
+	isAcquired := w.calls.budgets[call.Class].tryAcquire(target, size, w.queueLimit/shardClassDivisor)
 	if !isAcquired {
 		return 0, 0, request.NewRefusalError(request.ReasonWorkerLimit, fmt.Sprintf("the node has too many unanswered calls to shard %d", target))
 	}

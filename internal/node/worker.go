@@ -37,6 +37,7 @@ type inbox struct {
 	frames  []frame
 	reads   []readJob
 	tasks   []*shard.Task
+	calls   []*pendingCall
 	actions []func()
 }
 
@@ -106,7 +107,7 @@ type worker struct {
 	submittedCount int
 	replies        []reply
 	fetches        []readItem
-	callBudgets    [request.ClassCount]callBudget
+	calls          callQueue
 	flusher        flusher
 	reclaimer      reclaimer
 	loader         loader
@@ -227,8 +228,9 @@ func (w *worker) takeInbox() *inbox {
 	clear(input.frames)
 	clear(input.reads)
 	clear(input.tasks)
+	clear(input.calls)
 	clear(input.actions)
-	*input = inbox{input.frames[:0], input.reads[:0], input.tasks[:0], input.actions[:0]}
+	*input = inbox{input.frames[:0], input.reads[:0], input.tasks[:0], input.calls[:0], input.actions[:0]}
 	w.mutex.Lock()
 	*input, w.inbox, w.frameBytes = w.inbox, *input, 0
 	w.mutex.Unlock()
@@ -236,7 +238,7 @@ func (w *worker) takeInbox() *inbox {
 }
 
 func (w *worker) handleInput(input *inbox) {
-	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.actions) > 0
+	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.calls)+len(input.actions) > 0
 	w.releaseResponses()
 	// A move, or another worker's flush, frees room without a callback on this worker.
 	if w.awaitsLogRoom {
@@ -246,6 +248,9 @@ func (w *worker) handleInput(input *inbox) {
 	}
 	for _, received := range input.frames {
 		w.handleFrame(received)
+	}
+	for _, pending := range input.calls {
+		w.resumeCall(pending)
 	}
 	for _, action := range input.actions {
 		action()
@@ -370,6 +375,7 @@ func (w *worker) produceOutput() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 
+	w.dispatchCalls()
 	w.startLoad()
 	w.sealTimeout = w.streams.SealBatches()
 	for _, destination := range w.unsent {

@@ -2,34 +2,33 @@ package server
 
 import (
 	"context"
-	"time"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// shardCall is a request of one shard's leader on its way to another's. It goes to the local node first, and then to
+// shardCall is a request of one shard's leader on its way to another's. It goes to the local node if that leads, and else to
 // the router of its class. Each class has its own connections, and its own memory at both of their ends, so a call
 // never waits for memory that a client's request holds while it waits for that call.
 type shardCall struct {
 	ctx     context.Context
-	view    *clusterView
-	class   request.Class
-	shard   uint32
+	router  *router.Router
 	message *onelogv1.Request
 	done    func(*onelogv1.Response)
 }
 
 // SendCall implements node.CallSender.
 func (s *Server) SendCall(ctx context.Context, class request.Class, shard uint32, message *onelogv1.Request, done func(*onelogv1.Response)) {
-	call := &shardCall{ctx: ctx, view: s.loadView(), class: class, shard: shard, message: message, done: done}
-	switch {
-	case call.view == nil:
+	switch view := s.loadView(); {
+	case view == nil:
 		done(request.NewRefusal(message.Id, newNotJoinedError()))
-	case call.view.isLedElsewhere(shard):
-		call.submitToRouter()
+	case s.config.Leaders.GetLeader(shard).NodeID != s.config.GetNodeID():
+		submitCall(ctx, view.routers[class], message, done)
 	default:
+		call := &shardCall{ctx: ctx, router: view.routers[class], message: message, done: done}
 		s.config.Node.Submit([]node.Call{{Shard: shard, Class: class, Request: message, Sink: call, Context: ctx}})
 	}
 }
@@ -40,13 +39,15 @@ func (c *shardCall) Reply(local *onelogv1.Response) {
 		c.done(local)
 		return
 	}
-	if local.Error.LeaderNodeId != 0 {
-		c.view.redirectTimes[c.shard].Store(new(time.Now()))
-	}
-	c.submitToRouter()
+	submitCall(c.ctx, c.router, c.message, c.done)
 }
 
-func (c *shardCall) submitToRouter() {
-	// The copy frees the whole message that the response has arrived in.
-	c.view.routers[c.class].Submit(c.ctx, c.message, func(response *onelogv1.Response) { c.done(response.CloneVT()) })
+func submitCall(ctx context.Context, classRouter *router.Router, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	if !slices.ContainsFunc(message.Operations, request.CopiesValue) && message.Step != nil {
+		// The response has no bytes of the message that it arrives in.
+		classRouter.Submit(ctx, message, done)
+		return
+	}
+	// The copy frees that whole message.
+	classRouter.Submit(ctx, message, func(response *onelogv1.Response) { done(response.CloneVT()) })
 }
