@@ -139,7 +139,7 @@ func (r *Reader) popReachedCut() *cluster.Cut {
 			target := cut.Positions[shard.id]
 			isReached = isReached && shard.index == target.Index
 			isReachable = isReachable && shard.historyNumber == target.HistoryNumber &&
-				(shard.index == target.Index || shard.index < target.Index && !shard.hasNoSource)
+				(shard.index == target.Index || shard.index < target.Index && shard.failedRoundCount == 0)
 		}
 		if isReachable && !isReached {
 			return nil

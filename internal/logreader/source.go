@@ -23,12 +23,14 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// retryInterval separates two rounds over the replicas of a shard, or over the publishers.
 	retryInterval = 250 * time.Millisecond
+	// While most replicas have truncated an entry, the reader waits this many rounds for those that do not answer.
+	maxTruncatedRoundCount = 40
 	// A call's timeout doubles each time that it expires, because a large response may take long on a slow link.
 	minCallTimeout, maxCallTimeout = time.Second, 32 * time.Second
 	// maxSourceLag is the time after a cut by which a replica must have it, or another one is read.
 	maxSourceLag = 500 * time.Millisecond
 	// The responses of all nodes together have about maxResponseBytes.
-	maxResponseBytes = 16 << 20
+	maxResponseBytes = 8 << 20
 )
 
 // followedShard is the state of one shard in a Reader.
@@ -40,8 +42,8 @@ type followedShard struct {
 	retryTime time.Time
 	// failures has, by node ID, the replicas that have failed since the last success.
 	failures map[uint32]nodev1.ShardLog_Failure
-	// hasNoSource is set from the failure of all replicas until the next success.
-	hasNoSource bool
+	// failedRoundCount counts the times that all replicas have failed since the last success.
+	failedRoundCount int
 	// isRequested is set until the reader has accepted the response of the call for this shard.
 	isRequested bool
 }
@@ -188,7 +190,7 @@ func (r *Reader) acceptResponse(call *response) (accepted []ShardEntries) {
 			shard.index, shard.term = last.GetIndex(), last.GetTerm()
 		}
 		if len(result.entries) > 0 || result.failure == nodev1.ShardLog_FAILURE_NONE {
-			shard.failures, shard.hasNoSource = nil, false
+			shard.failures, shard.failedRoundCount = nil, 0
 		}
 		if result.failure != nodev1.ShardLog_FAILURE_NONE {
 			r.changeSource(shard, result.failure)
@@ -197,7 +199,7 @@ func (r *Reader) acceptResponse(call *response) (accepted []ShardEntries) {
 	return accepted
 }
 
-// changeSource ends a shard if its history has changed, or if all its replicas have failed and most have truncated its next entry.
+// changeSource ends a shard if its history has changed, or if its replicas have truncated its next entry.
 func (r *Reader) changeSource(shard *followedShard, failure nodev1.ShardLog_Failure) {
 	if failure == nodev1.ShardLog_FAILURE_OTHER_HISTORY {
 		r.endShard(shard, ErrHistoryChanged)
@@ -220,11 +222,12 @@ func (r *Reader) changeSource(shard *followedShard, failure nodev1.ShardLog_Fail
 			truncatedCount++
 		}
 	}
-	if 2*truncatedCount > len(shard.failures) {
+	shard.failedRoundCount++
+	if truncatedCount == len(shard.failures) || 2*truncatedCount > len(shard.failures) && shard.failedRoundCount > maxTruncatedRoundCount {
 		r.endShard(shard, ErrTruncated)
 		return
 	}
-	shard.failures, shard.hasNoSource, shard.retryTime = nil, true, time.Now().Add(retryInterval)
+	shard.failures, shard.retryTime = nil, time.Now().Add(retryInterval)
 	r.chooseSource(shard)
 }
 

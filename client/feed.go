@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/rpc"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// feedSilenceTimeout bounds the wait for a batch. A node sends one every second, and the first within 8 s.
+	feedSilenceTimeout, firstBatchTimeout = 5 * time.Second, 10 * time.Second
+	minFeedBackoff, maxFeedBackoff        = 20 * time.Millisecond, 2 * time.Second
+)
+
+var (
+	// ErrCursorExpired means that the nodes no longer have the changes after a cursor. An archive may.
+	ErrCursorExpired = errors.New("cursor expired")
+	// ErrHistoryChanged means that a cursor is of another cluster, or from before a recovery that may have lost changes.
+	ErrHistoryChanged = errors.New("history changed")
+)
+
+// permanentFeedErrors are the failures that another node would repeat.
+var permanentFeedErrors = map[codes.Code]error{
+	codes.InvalidArgument: ErrInvalid, codes.PermissionDenied: ErrPermissionDenied,
+	codes.OutOfRange: ErrCursorExpired, codes.FailedPrecondition: ErrHistoryChanged,
+}
+
+// FeedOptions select the changes of [Client.ReadChanges]. The zero value is all changes from now on.
+type FeedOptions struct {
+	// Prefix selects keys. The client needs read permission for it.
+	Prefix string
+	// Cursor is that of the last batch that the caller has processed.
+	Cursor string
+	// FromSnapshot starts a feed without a Cursor with the existing records.
+	FromSnapshot bool
+	// ConsumerCount consumers share the shards, and this is the one with ConsumerIndex, from 0.
+	ConsumerIndex, ConsumerCount uint32
+	// OnRetry, if set, receives each failure after which the feed continues on another node.
+	OnRetry func(error)
+}
+
+// ReadChanges passes handle every committed change once, in order per partition key, and at least one batch per second
+// while a node answers. To apply each change exactly once, store a batch's cursor atomically with its effects.
+//
+// It continues through any failure of nodes, and returns only the error of handle or ctx, or one that matches
+// [ErrCursorExpired], [ErrHistoryChanged], [ErrPermissionDenied] or [ErrInvalid].
+func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle func(*onelogv1.ChangeBatch) error) error {
+	request := &onelogv1.ChangesRequest{
+		Prefix: []byte(options.Prefix), Cursor: options.Cursor, FromSnapshot: options.FromSnapshot,
+		ConsumerIndex: options.ConsumerIndex, ConsumerCount: options.ConsumerCount,
+	}
+	for turn, backoff := rand.Uint32()/2, minFeedBackoff; ; turn, backoff = turn+1, min(2*backoff, maxFeedBackoff) {
+		addresses := slices.Compact(slices.Sorted(slices.Values(append(c.router.GetAddresses(), c.endpoints...))))
+		address, batchCount := addresses[int(turn)%len(addresses)], 0
+		var handleErr error
+		err := c.readNodeChanges(ctx, address, request.CloneVT(), func(batch *onelogv1.ChangeBatch) error {
+			// A node sends one batch before it reads the log.
+			if request.Cursor, batchCount = batch.Cursor, batchCount+1; batchCount > 1 {
+				backoff = minFeedBackoff
+			}
+			handleErr = handle(batch)
+			return handleErr
+		})
+		switch cause := permanentFeedErrors[status.Code(err)]; {
+		case handleErr != nil:
+			return handleErr
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case cause != nil:
+			return fmt.Errorf("%w: %s", cause, status.Convert(err).Message())
+		case options.OnRetry != nil:
+			options.OnRetry(fmt.Errorf("%s: %s", address, status.Convert(err).Message()))
+		}
+		if err := clock.Sleep(ctx, backoff/2+rand.N(backoff/2)); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) readNodeChanges(ctx context.Context, address string, request *onelogv1.ChangesRequest, handle func(*onelogv1.ChangeBatch) error) error {
+	connection, err := c.finder.Dial(address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancelCause(metadata.AppendToOutgoingContext(ctx, rpc.ClusterIDHeader, strconv.FormatUint(c.finder.ClusterID, 10)))
+	defer cancel(nil)
+	timer := time.AfterFunc(firstBatchTimeout, func() { cancel(errors.New("the node has sent no batch in time")) })
+	defer timer.Stop()
+	stream, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, request)
+	for err == nil {
+		var batch *onelogv1.ChangeBatch
+		if batch, err = stream.Recv(); err == nil {
+			timer.Stop()
+			err = handle(batch)
+			timer.Reset(feedSilenceTimeout)
+		}
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}

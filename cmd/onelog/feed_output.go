@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/jsonapi"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// cursorSaveInterval separates two writes of the cursor file while changes arrive.
+const cursorSaveInterval = 250 * time.Millisecond
+
+// feedOutput prints batches, and keeps the cursor file.
+//
+// Invariant: the file has the cursor of a batch whose lines are all written, and synced if the output is a file.
+// So a crash can repeat lines, and skips none.
+type feedOutput struct {
+	writer                   io.Writer
+	printsCursors, endsAtCut bool
+	lines                    []byte
+	// cursor is that of the last batch that was written.
+	cursor string
+
+	// cursorPath is empty without a cursor file.
+	cursorPath, savedCursor string
+	saveTime                time.Time
+	lock                    disk.TemporaryLock
+}
+
+// openCursorFile loads the cursor, if the file exists. The caller must call closeCursorFile.
+func (o *feedOutput) openCursorFile(path string) (err error) {
+	if o.lock, err = disk.AcquireTemporaryLock(path + disk.LockSuffix); err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	o.cursor = strings.TrimSpace(strings.TrimPrefix(string(content), "\uFEFF"))
+	if err == nil && o.cursor == "" {
+		err = fmt.Errorf("%s is empty: remove it to start without a cursor", path)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(err, o.lock.Close())
+	}
+	o.cursorPath, o.savedCursor = path, o.cursor
+	return nil
+}
+
+func (o *feedOutput) closeCursorFile() error { return errors.Join(o.saveCursor(), o.lock.Close()) }
+
+func (o *feedOutput) printBatch(batch *onelogv1.ChangeBatch) error {
+	if o.lines = jsonapi.AppendChangeLines(o.lines[:0], batch, o.printsCursors); len(o.lines) > 0 {
+		if _, err := o.writer.Write(o.lines); err != nil {
+			return err
+		}
+	}
+	o.cursor = batch.Cursor
+	if batch.Cut != nil && o.endsAtCut {
+		return errCutReached
+	}
+	// A batch without changes may begin a shard's snapshot, whose records must not precede that cursor.
+	if len(batch.ChangeSets) == 0 || time.Since(o.saveTime) >= cursorSaveInterval {
+		return o.saveCursor()
+	}
+	return nil
+}
+
+func (o *feedOutput) saveCursor() error {
+	if o.cursorPath == "" || o.cursor == o.savedCursor {
+		return nil
+	}
+	if file, isFile := o.writer.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			if err := file.Sync(); err != nil {
+				o.cursor = o.savedCursor
+				return err
+			}
+		}
+	}
+	err := disk.ReplaceFile(disk.NewOS(), o.cursorPath, []byte(o.cursor+"\n"))
+	o.savedCursor, o.saveTime = o.cursor, time.Now()
+	return err
+}

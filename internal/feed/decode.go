@@ -1,0 +1,137 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// slabSize messages share one allocation.
+	slabSize = 256
+	// changeOverhead is about the encoded size of a change and its set, without key and value.
+	changeOverhead = 64
+)
+
+// batchBuilder turns entries and snapshot records into change sets. They alias the entries.
+type batchBuilder struct {
+	prefix []byte
+	// mayRead, unless nil, reports whether the consumer may read a key outside prefix.
+	mayRead func(key []byte) bool
+
+	changeSets []*onelogv1.ChangeSet
+	sizeBytes  int
+
+	setSlab     []onelogv1.ChangeSet
+	changeSlab  []onelogv1.Change
+	pointerSlab []*onelogv1.Change
+}
+
+// requestState describes the request whose records addEntry is visiting.
+type requestState struct {
+	number  int
+	summary nodev1.RequestSummary
+	// changeSet is nil until the request has something to show.
+	changeSet                    *onelogv1.ChangeSet
+	hasDataRecord, hasHiddenKeys bool
+}
+
+func takeFromSlab[T any](slab *[]T) *T {
+	if len(*slab) == 0 {
+		*slab = make([]T, slabSize)
+	}
+	element := &(*slab)[0]
+	*slab = (*slab)[1:]
+	return element
+}
+
+func (b *batchBuilder) addChangeSet(shardID uint32, index, timeMs uint64) *onelogv1.ChangeSet {
+	set := takeFromSlab(&b.setSlab)
+	set.Shard, set.Index, set.TimeMs = shardID, index, timeMs
+	if len(b.pointerSlab) == 0 {
+		b.pointerSlab = make([]*onelogv1.Change, slabSize)
+	}
+	// Most requests have one change.
+	set.Changes, b.pointerSlab = b.pointerSlab[:0:1], b.pointerSlab[1:]
+	b.changeSets = append(b.changeSets, set)
+	return set
+}
+
+// addChange adds a put, or the deletion of key.
+func (b *batchBuilder) addChange(set *onelogv1.ChangeSet, key, encodedRecord []byte) (*onelogv1.Change, error) {
+	record, err := keyspace.DecodeRecord(encodedRecord)
+	change := takeFromSlab(&b.changeSlab)
+	change.Type, change.Key, change.Value = onelogv1.Change_TYPE_PUT, key, record.Value
+	change.Version, change.ExpiresAtMs = record.Version, kv.GetVisibleExpiry(record)
+	if record.Version == 0 {
+		change.Type = onelogv1.Change_TYPE_DELETE
+	}
+	set.Changes, b.sizeBytes = append(set.Changes, change), b.sizeBytes+len(key)+len(record.Value)+changeOverhead
+	return change, err
+}
+
+// addEntry adds one change set for each request of entry that has changed a key under the prefix.
+func (b *batchBuilder) addEntry(shardID uint32, entry *raftpb.Entry) error {
+	var current requestState
+	var recordErr error
+	err := kv.VisitChanges(entry, func(change kv.Change) {
+		if change.RequestNumber != current.number {
+			current = requestState{number: change.RequestNumber}
+			recordErr = cmp.Or(recordErr, current.summary.UnmarshalVT(change.Summary))
+		}
+		if len(change.Key) < keyspace.PrefixSize {
+			recordErr = wire.ErrMalformed
+			return
+		}
+		key, kind := change.Key[keyspace.PrefixSize:], keyspace.GetKind(change.Key)
+		// The home of a transaction may only have read, and still has its idempotency key.
+		isShown := kind.IsUserData() && bytes.HasPrefix(key, b.prefix) ||
+			kind == keyspace.KindIdempotency && current.summary.AttemptId != 0 && len(b.prefix) == 0
+		if isShown && current.changeSet == nil {
+			current.changeSet = b.addChangeSet(shardID, entry.GetIndex(), change.ShardTime)
+			current.changeSet.TransactionId = current.summary.AttemptId
+		}
+		switch {
+		case kind.IsUserData() && isShown:
+			recordErr = cmp.Or(recordErr, b.addRequestChange(&current, key, &change))
+		case kind.IsUserData():
+			current.hasHiddenKeys = current.hasHiddenKeys || b.mayRead != nil && !b.mayRead(key)
+		// Without summaries, which a leader omits until it knows of format version 5, the key could be another request's.
+		case kind == keyspace.KindIdempotency && current.changeSet != nil && !current.hasHiddenKeys && current.number != 0:
+			decoder := wire.NewDecoder(key)
+			decoder.ReadBytes()
+			current.changeSet.IdempotencyKey = key[len(key)-decoder.Len():]
+			b.sizeBytes += decoder.Len()
+		}
+		current.hasDataRecord = current.hasDataRecord || kind.IsUserData()
+	})
+	if err = cmp.Or(err, recordErr); err != nil {
+		return fmt.Errorf("shard %d, index %d: %w", shardID, entry.GetIndex(), err)
+	}
+	return nil
+}
+
+func (b *batchBuilder) addRequestChange(current *requestState, key []byte, logged *kv.Change) error {
+	change, err := b.addChange(current.changeSet, key, logged.Record)
+	if logged.IsIncrement {
+		change.Type, change.Delta = onelogv1.Change_TYPE_INCREMENT, logged.Delta
+	} else if current.summary.IsExpiry && !current.hasDataRecord {
+		change.Type = onelogv1.Change_TYPE_EXPIRE
+	}
+	return err
+}
+
+// takeChangeSets empties the builder.
+func (b *batchBuilder) takeChangeSets() []*onelogv1.ChangeSet {
+	sets := b.changeSets
+	b.changeSets, b.sizeBytes = nil, 0
+	return sets
+}

@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/feed"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+const (
+	// A node serves one feed per feedBudgetBytes of its memory budget, and at least minFeedCount. One holds about 32 MiB at most.
+	feedBudgetBytes, minFeedCount = 256 << 20, 4
+	// maxFeedRequestSize fits the cursor of the most shards.
+	maxFeedRequestSize = 2 << 20
+	// feedSendTimeout ends the feed of a consumer that takes no batch. Its cursor stays valid.
+	feedSendTimeout = time.Minute
+)
+
+var feedStatusCodes = map[string]codes.Code{
+	feed.CodeInvalid: codes.InvalidArgument, feed.CodePermissionDenied: codes.PermissionDenied,
+	feed.CodeCursorExpired: codes.OutOfRange, feed.CodeHistoryChanged: codes.FailedPrecondition,
+	feed.CodeOverloaded: codes.ResourceExhausted, feed.CodeUnavailable: codes.Unavailable,
+}
+
+// feedCall is one feed on any of the three interfaces.
+type feedCall struct {
+	connection *connection
+	principal  *security.Principal
+	// receive returns the request, or an error that describes its fault.
+	receive func() (*onelogv1.ChangesRequest, error)
+	send    func(*onelogv1.ChangeBatch) error
+}
+
+// serveFeed returns why the feed has ended.
+func (s *Server) serveFeed(ctx context.Context, call feedCall) *feed.Failure {
+	call.connection.beginRequest()
+	defer call.connection.endRequest()
+	if !call.principal.IsPrivileged() && len(call.principal.ReadPrefixes) == 0 {
+		return &feed.Failure{Code: feed.CodePermissionDenied, Message: fmt.Sprintf("certificate %q has no read permission", call.principal.Name)}
+	}
+	maxCount := max(s.config.MemoryBudget/feedBudgetBytes, minFeedCount)
+	defer s.feedCount.Add(-1)
+	if s.feedCount.Add(1) > maxCount {
+		return &feed.Failure{Code: feed.CodeOverloaded, Message: fmt.Sprintf("the node serves %d feeds, which is its limit; use another node", maxCount)}
+	}
+	// Only the end of its connection interrupts a transfer on every interface.
+	timer := time.AfterFunc(transferTimeout, call.connection.closeStalled)
+	defer timer.Stop()
+	message, err := call.receive()
+	timer.Stop()
+	if err != nil {
+		return &feed.Failure{Code: feed.CodeInvalid, Message: err.Error()}
+	}
+	consumer, failure := newConsumer(call.principal, message)
+	if failure != nil {
+		return failure
+	}
+	consumer.Send = func(batch *onelogv1.ChangeBatch) error {
+		timer.Reset(feedSendTimeout)
+		defer timer.Stop()
+		return call.send(batch)
+	}
+	topology := s.config.Node.LoadTopology()
+	if topology == nil {
+		return &feed.Failure{Code: feed.CodeUnavailable, Message: newNotJoinedError().Message}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.draining, func() { cancel(errNotServing) })()
+	client := cluster.NewClient(cluster.NewConnections(s.config.Dialer.Dial), topology)
+	defer client.Close()
+	err = feed.Serve(ctx, client, consumer)
+	if failure, isFailure := errors.AsType[*feed.Failure](err); isFailure {
+		return failure
+	}
+	return &feed.Failure{Code: feed.CodeUnavailable, Message: err.Error()}
+}
+
+func newConsumer(principal *security.Principal, message *onelogv1.ChangesRequest) (consumer feed.Consumer, _ *feed.Failure) {
+	if len(message.Prefix) > request.MaxKeySize {
+		return consumer, &feed.Failure{Code: feed.CodeInvalid, Message: fmt.Sprintf("the prefix has %d bytes, the limit is %d", len(message.Prefix), request.MaxKeySize)}
+	}
+	if refusal := principal.Authorize(&onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: message.Prefix}}); refusal != nil {
+		return consumer, &feed.Failure{Code: feed.CodePermissionDenied, Message: refusal.Message}
+	}
+	return feed.Consumer{Name: principal.Name, Request: message, MayRead: principal.MayRead}, nil
+}
+
+// feedService implements onelogv1.FeedServer.
+type feedService struct {
+	onelogv1.UnimplementedFeedServer
+	server *Server
+}
+
+func (v feedService) ReadChanges(message *onelogv1.ChangesRequest, stream onelogv1.Feed_ReadChangesServer) error {
+	ctx := stream.Context()
+	if err := v.server.checkCallClusterID(ctx); err != nil {
+		return status.Error(codes.Unavailable, status.Convert(err).Message())
+	}
+	failure := v.server.serveFeed(ctx, feedCall{
+		connection: getConnection(ctx), principal: getPrincipal(ctx), send: stream.Send,
+		receive: func() (*onelogv1.ChangesRequest, error) { return message, checkFeedRequestSize(message.SizeVT()) },
+	})
+	return status.Error(feedStatusCodes[failure.Code], failure.Message)
+}
+
+func checkFeedRequestSize(size int) error {
+	if size > maxFeedRequestSize {
+		return fmt.Errorf("the request has %d bytes, the limit is %d", size, maxFeedRequestSize)
+	}
+	return nil
+}
+
+// serveFramedFeed serves a connection whose preamble has rpc.FeedMagic, and then closes it.
+func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal, preamble rpc.Preamble) error {
+	if err := s.checkClusterID([]string{strconv.FormatUint(preamble.ClusterID, 10)}); err != nil {
+		return err
+	}
+	if !s.addFramedConnection() {
+		return errNotServing
+	}
+	_ = secured.SetDeadline(time.Time{})
+	sendBatch := func(batch *onelogv1.ChangeBatch) error {
+		frame := make([]byte, rpc.FrameHeaderSize+batch.SizeVT())
+		// Marshaling into a buffer of the right size cannot fail.
+		_, _ = batch.MarshalToSizedBufferVT(frame[rpc.FrameHeaderSize:])
+		_, err := secured.Write(rpc.SealFrame(frame, 0))
+		return err
+	}
+	go func() {
+		defer s.removeFramedConnection()
+		defer secured.Close()
+		defer context.AfterFunc(s.draining, func() { _ = secured.SetDeadline(time.Now()) })()
+		failure := s.serveFeed(context.Background(), feedCall{
+			connection: secured.LocalAddr().(connectionAddress).connection, principal: principal, send: sendBatch,
+			receive: func() (*onelogv1.ChangesRequest, error) { return readFeedRequest(secured) },
+		})
+		if s.draining.Err() == nil {
+			_ = secured.SetDeadline(time.Now().Add(refusalTimeout))
+			_ = sendBatch(&onelogv1.ChangeBatch{Failure: &onelogv1.FeedFailure{Code: failure.Code, Message: failure.Message}})
+			// Closing with unread input would reset the connection, and discard the failure.
+			_, _ = io.CopyN(io.Discard, secured, maxFeedRequestSize)
+		}
+	}()
+	return nil
+}
+
+func readFeedRequest(reader io.Reader) (*onelogv1.ChangesRequest, error) {
+	header := make([]byte, rpc.FrameHeaderSize)
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return nil, fmt.Errorf("read the request: %w", err)
+	}
+	size, _ := rpc.DecodeFrameHeader(header)
+	if err := checkFeedRequestSize(size); err != nil {
+		return nil, err
+	}
+	encoded, message := make([]byte, size), &onelogv1.ChangesRequest{}
+	if _, err := io.ReadFull(reader, encoded); err != nil {
+		return nil, fmt.Errorf("read the request: %w", err)
+	}
+	return message, message.UnmarshalVT(encoded)
+}

@@ -1,0 +1,331 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/testkit/feedtest"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+var errStopFeed = errors.New("the test has stopped the feed")
+
+func newFeedOptions() options {
+	options := newCopysetOptions()
+	options.retentionBudget, options.workload.GroupCount = 64<<20, 1
+	return options
+}
+
+// readFeedUntil continues the replica's feed until isDone.
+func (s *simulation) readFeedUntil(ctx context.Context, replica *feedtest.Replica, options client.FeedOptions, isDone func(*onelogv1.ChangeBatch) bool) error {
+	options.Cursor = replica.Cursor
+	err := s.clients[0].ReadChanges(ctx, options, func(batch *onelogv1.ChangeBatch) error {
+		if err := replica.ApplyBatch(batch); err != nil || !isDone(batch) {
+			return err
+		}
+		return errStopFeed
+	})
+	if errors.Is(err, errStopFeed) {
+		return nil
+	}
+	return err
+}
+
+func hasCut(batch *onelogv1.ChangeBatch) bool { return batch.Cut != nil }
+
+func (s *simulation) readFeedUntilCut(replica *feedtest.Replica, options client.FeedOptions) error {
+	ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
+	defer cancel()
+	return s.readFeedUntil(ctx, replica, options, hasCut)
+}
+
+// readLastingRecords returns the values of the leaders' records without an expiry.
+func (s *simulation) readLastingRecords() map[string]string {
+	admin, records := s.requireAdminClient(s.adminDialer.Dial), map[string]string{}
+	for _, shard := range s.listDataShards() {
+		require.NoError(s.t, admin.CallLeader(s.ctx, shard, func(address string) error {
+			chunks, err := admin.GetNode(address).ReadShard(s.ctx, &nodev1.ShardRequest{ShardId: shard})
+			if err != nil {
+				return err
+			}
+			_, err = snapshot.Read(s.ctx, chunks.Recv, nil, func(key, encoded []byte) error {
+				record, err := keyspace.DecodeRecord(encoded)
+				if keyspace.GetKind(key).IsUserData() && record.ExpiresAt == 0 && len(record.Extension) == 0 {
+					records[string(key[keyspace.PrefixSize:])] = string(record.Value)
+				}
+				return err
+			})
+			return err
+		}))
+	}
+	return records
+}
+
+// checkChainPrefixes fails unless records has a prefix of each chain's history.
+func (s *simulation) checkChainPrefixes(chains []*chain, records map[string]string) {
+	getCounter := func(key []byte) int64 {
+		value, _ := strconv.ParseInt(records[string(key)], 10, 64)
+		return value
+	}
+	for index, current := range chains {
+		first := getCounter(current.keys[0])
+		for offset, key := range current.keys[1:] {
+			if counter := getCounter(key); counter > getCounter(current.keys[offset]) || counter < first-1 {
+				s.reportViolation("at a cut, counter %d of chain %d is %d, the one before it %d and the first %d",
+					offset+1, index, counter, getCounter(current.keys[offset]), first)
+			}
+		}
+		assert.LessOrEqual(s.t, getCounter(current.copyKey), first, "copy of the first counter of chain %d", index)
+	}
+}
+
+// startTransfers moves money between accounts whose balances add up to 0.
+func (s *simulation) startTransfers() (stop func()) {
+	return runInBackground(s.ctx, func(ctx context.Context) {
+		feedtest.RunTransfers(ctx, s.clients[1], 4, 10*time.Millisecond, s.options.seed)
+	})
+}
+
+func TestFeed_ReproducesTheStoreAndBalancesAtEachCutUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{1, 2}
+	if *seedFlag != 0 {
+		seeds = []uint64{*seedFlag}
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options := newFeedOptions()
+			options.seed = seed
+			runSimulation(t, options, func(s *simulation) { s.checkFeedUnderFaults(seed) })
+		})
+	}
+}
+
+func (s *simulation) checkFeedUnderFaults(seed uint64) {
+	s.requireSeveralLeaders()
+	chains, stopChains := s.startChains()
+	defer stopChains()
+	stopTransfers := s.startTransfers()
+	defer stopTransfers()
+	time.Sleep(time.Second)
+	replica, options, random, cutCount := feedtest.NewReplica(), client.FeedOptions{FromSnapshot: true}, rand.New(rand.NewPCG(seed, 1)), 0
+	stopFeed := runInBackground(s.ctx, func(ctx context.Context) {
+		for ctx.Err() == nil {
+			// The consumer itself restarts too.
+			err := s.readFeedUntil(ctx, replica, options, func(batch *onelogv1.ChangeBatch) bool {
+				if batch.Cut != nil {
+					cutCount++
+					s.checkChainPrefixes(chains, replica.GetLastingRecords())
+					assert.NoError(s.t, replica.CheckBalances())
+				}
+				return random.IntN(200) == 0
+			})
+			if err != nil && ctx.Err() == nil {
+				s.reportViolation("the feed has failed: %v", err)
+				return
+			}
+		}
+	})
+	defer stopFeed()
+	s.runFaultSchedule(rand.New(rand.NewPCG(seed, 0)))
+	s.healAll()
+	defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
+	s.waitUntil(recoveryTimeout, "a write to every shard", s.writeToAllShards)
+	stopChains()
+	stopTransfers()
+	s.stopWorkload()
+	stopFeed()
+	s.waitUntil(recoveryTimeout, "equal records in the feed and the store", func() error {
+		require.NoError(s.t, s.readFeedUntilCut(replica, options))
+		// An abandoned write or an on_expiry may follow the cut.
+		if !maps.Equal(replica.GetLastingRecords(), s.readLastingRecords()) {
+			return errors.New("they differ")
+		}
+		return nil
+	})
+	require.Positive(s.t, cutCount)
+	s.t.Logf("checked %d cuts and %d changes", cutCount, replica.ChangeCount)
+	s.startWorkload()
+}
+
+func TestFeed_ContinuesAnInterruptedSnapshotWithoutAGap(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount, options.memtableBudget, options.replayBudget = 3, 2, 8<<20, 16<<20
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		const keyCount = 200
+		s.stopWorkload()
+		getKey := func(index int) []byte { return s.getKey(testedShard, fmt.Sprint("value", index)) }
+		for index := range keyCount {
+			s.applyRequest(newPut(getKey(index), strings.Repeat("x", 8<<10)))
+		}
+		replica, feedOptions, interruptionCount := feedtest.NewReplica(), client.FeedOptions{FromSnapshot: true}, 0
+		for isAtCut := false; !isAtCut; interruptionCount++ {
+			require.NoError(s.t, s.readFeedUntil(s.ctx, replica, feedOptions, func(batch *onelogv1.ChangeBatch) bool {
+				isAtCut = batch.Cut != nil
+				return isAtCut || len(batch.ChangeSets) > 0 && batch.ChangeSets[0].IsSnapshot
+			}))
+			// Some of these keys are before the cursor's last key, and some after it.
+			for index := 10 * interruptionCount; index < 10*interruptionCount+10 && !isAtCut; index += 2 {
+				s.applyRequest(newPut(getKey(index), "changed"))
+				s.applyRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Delete, Key: getKey(index + 1)}}})
+			}
+		}
+		require.Greater(s.t, interruptionCount, 3)
+		require.True(s.t, maps.Equal(s.readLastingRecords(), replica.GetLastingRecords()))
+		s.startWorkload()
+	})
+}
+
+func TestFeed_SharesTheShardsAndTheCutsBetweenConsumers(t *testing.T) {
+	runScenario(t, newFeedOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		const consumerCount = 3
+		chains, stopChains := s.startChains()
+		defer stopChains()
+		var recordsByCut [consumerCount]map[uint64]map[string]string
+		var replicas [consumerCount]*feedtest.Replica
+		var stops []func()
+		for index := range uint32(consumerCount) {
+			recordsByCut[index], replicas[index] = map[uint64]map[string]string{}, feedtest.NewReplica()
+			stops = append(stops, runInBackground(s.ctx, func(ctx context.Context) {
+				options := client.FeedOptions{FromSnapshot: true, ConsumerIndex: index, ConsumerCount: consumerCount}
+				assert.ErrorIs(s.t, s.readFeedUntil(ctx, replicas[index], options, func(batch *onelogv1.ChangeBatch) bool {
+					if batch.Cut != nil {
+						recordsByCut[index][batch.Cut.TimeMs] = replicas[index].GetLastingRecords()
+					}
+					return false
+				}), context.Canceled)
+			}))
+		}
+		time.Sleep(5 * time.Second)
+		for _, stop := range stops {
+			stop()
+		}
+		sharedCount := 0
+		for timeMs, records := range recordsByCut[0] {
+			if recordsByCut[1][timeMs] != nil && recordsByCut[2][timeMs] != nil {
+				maps.Copy(records, recordsByCut[1][timeMs])
+				maps.Copy(records, recordsByCut[2][timeMs])
+				s.checkChainPrefixes(chains, records)
+				sharedCount++
+			}
+		}
+		require.GreaterOrEqual(s.t, sharedCount, 3)
+
+		require.ErrorIs(s.t, s.readFeedUntilCut(replicas[0], client.FeedOptions{}), client.ErrInvalid)
+		stopChains()
+		s.stopWorkload()
+		merged := feedtest.MergeReplicas(replicas[:]...)
+		require.NoError(s.t, s.readFeedUntilCut(merged, client.FeedOptions{}))
+		require.NoError(s.t, s.readFeedUntilCut(merged, client.FeedOptions{}))
+		require.Equal(s.t, s.readLastingRecords(), merged.GetLastingRecords())
+		s.startWorkload()
+	})
+}
+
+func TestFeed_OmitsTheUncommittedEntriesOfAMinority(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		s.stopWorkload()
+		replica, key := feedtest.NewReplica(), s.getKey(testedShard, "uncommitted")
+		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+		s.applyRequest(newPut(key, "committed"))
+		// Two replicas store the next entry, and the reader has only those.
+		for _, stalled := range followers[1:] {
+			stalled.stallDisk(time.Minute, func(string) bool { return true })
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, 300*time.Millisecond)
+		defer cancel()
+		require.NotEqual(s.t, outcomeApplied, s.clients[0].Do(ctx, newPut(key, "uncommitted")).Outcome)
+		s.crashNodes(simdisk.PowerLoss, followers[1:]...)
+		ctx, cancel = context.WithTimeout(s.ctx, 10*time.Second)
+		defer cancel()
+		require.ErrorIs(s.t, s.readFeedUntil(ctx, replica, client.FeedOptions{}, hasCut), context.DeadlineExceeded)
+		require.Equal(s.t, "committed", replica.GetLastingRecords()[string(key)])
+		require.NotNil(s.t, leader.getProcess())
+		s.healAll()
+		s.startWorkload()
+	})
+}
+
+func TestFeed_FailsBehindTheRetentionBudgetAndPinsNoLog(t *testing.T) {
+	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		replica := feedtest.NewReplica()
+		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool { return len(batch.ChangeSets) > 0 }))
+		for range 300 {
+			s.applyRequest(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 8<<10)))
+		}
+		s.requireBoundedLog(s.nodes...)
+		require.ErrorIs(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}), client.ErrCursorExpired)
+	})
+}
+
+func TestFeed_ContinuesAfterADowntimeThatOnlyTheRetentionBudgetCovers(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		// Until then, the logs grow for the followers that the start has delayed.
+		time.Sleep(10 * time.Second)
+		replica := feedtest.NewReplica()
+		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool { return len(batch.ChangeSets) > 0 }))
+		time.Sleep(time.Second)
+		for range 600 {
+			s.applyRequest(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 8<<10)))
+		}
+		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+		require.Greater(s.t, replica.ChangeCount, 600)
+	})
+}
+
+func TestFeed_RefusesACursorFromBeforeARecovery(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		s.createWorkload()
+		replica := feedtest.NewReplica()
+		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+		s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
+		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.nodes[2:]...))
+		require.ErrorIs(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}), client.ErrHistoryChanged)
+		for _, lost := range s.nodes[2:] {
+			lost.replaceDisk(simdisk.New(uint64(lost.id)))
+		}
+		s.startNodes()
+	})
+}
+
+func TestFeed_DeliversASingleWriteToAnIdleShardPromptly(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		s.createWorkload()
+		var changeCount atomic.Int64
+		defer runInBackground(s.ctx, func(ctx context.Context) {
+			_ = s.readFeedUntil(ctx, feedtest.NewReplica(), client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool {
+				changeCount.Add(int64(len(batch.ChangeSets)))
+				return false
+			})
+		})()
+		for count := range int64(10) {
+			time.Sleep(1237 * time.Millisecond)
+			s.applyRequest(newIncrement(s.getKey(testedShard, "counter")))
+			// This is simulated time.
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(s.t, count+1, changeCount.Load())
+		}
+	})
+}
