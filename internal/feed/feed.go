@@ -114,7 +114,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		return err
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
-		ReaderID: s.getReaderID(),
+		ReaderID: s.getReaderID(), PrefersLeaders: true,
 		Positions: slices.DeleteFunc(s.cursor.listPositions(), func(position *nodev1.CutPosition) bool {
 			return s.cursor.getShard(position.ShardId).isInSnapshot
 		}),

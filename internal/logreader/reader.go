@@ -57,6 +57,9 @@ type Options struct {
 	ReaderID uint64
 	// Positions has the last entry that the caller has of each shard to follow. Nil elements are skipped.
 	Positions []*nodev1.CutPosition
+	// PrefersLeaders moves a shard from a follower to its leader once the reader has caught up. A follower of a
+	// quiet shard learns of a commit up to 100 ms later.
+	PrefersLeaders bool
 	// OmitsCuts makes a reader that takes and returns no cuts.
 	OmitsCuts bool
 }

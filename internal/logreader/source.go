@@ -29,6 +29,8 @@ const (
 	minCallTimeout, maxCallTimeout = time.Second, 32 * time.Second
 	// maxSourceLag is the time after a cut by which a replica must have it, or another one is read.
 	maxSourceLag = 500 * time.Millisecond
+	// failureMemory is the time after a node's failure in which no shard moves to it for being its leader.
+	failureMemory = 10 * time.Second
 	// The responses of all nodes together have about maxResponseBytes.
 	maxResponseBytes = 8 << 20
 )
@@ -53,6 +55,7 @@ type source struct {
 	isBusy       bool
 	nextCallTime time.Time
 	callTimeout  time.Duration
+	failureTime  time.Time
 }
 
 // response is the result of one call.
@@ -62,9 +65,10 @@ type response struct {
 	startTime time.Time
 
 	// results is indexed by shard ID, and lacks the shards that have nothing to report.
-	results map[uint32]shardResult
-	hasMore bool
-	err     error
+	results       map[uint32]shardResult
+	hasMore       bool
+	leaderNodeIDs map[uint32]uint32
+	err           error
 }
 
 type shardResult struct {
@@ -89,15 +93,18 @@ func (r *Reader) chooseSource(shard *followedShard) bool {
 	return false
 }
 
+func (r *Reader) getSource(nodeID uint32) *source {
+	if r.sources[nodeID] == nil {
+		r.sources[nodeID] = &source{callTimeout: minCallTimeout}
+	}
+	return r.sources[nodeID]
+}
+
 // startCalls calls each idle source whose turn it is. It omits the shards that wait at a cut.
 func (r *Reader) startCalls() {
 	now, calls := time.Now(), map[uint32]*response{}
 	for _, shard := range r.shards {
-		from := r.sources[shard.nodeID]
-		if from == nil {
-			from = &source{callTimeout: minCallTimeout}
-			r.sources[shard.nodeID] = from
-		}
+		from := r.getSource(shard.nodeID)
 		isAtCut := len(r.cuts) > 0 && shard.index == r.cuts[0].Positions[shard.id].Index
 		if from.isBusy || shard.isRequested || isAtCut || now.Before(from.nextCallTime) || now.Before(shard.retryTime) {
 			continue
@@ -109,7 +116,7 @@ func (r *Reader) startCalls() {
 	}
 	topology := r.client.GetTopology()
 	for nodeID, call := range calls {
-		request := &nodev1.ReadLogRequest{ClusterId: topology.ClusterId, MaxBytes: uint32(maxResponseBytes / len(r.sources))}
+		request := &nodev1.ReadLogRequest{ClusterId: topology.ClusterId, MaxBytes: uint32(maxResponseBytes / len(r.sources)), NamesLeaders: r.options.PrefersLeaders}
 		for _, shard := range call.shards {
 			shard.isRequested = true
 			request.Positions = append(request.Positions, &nodev1.CutPosition{
@@ -136,6 +143,9 @@ func (r *Reader) startCalls() {
 }
 
 func (r *Reader) readNode(ctx context.Context, address string, request *nodev1.ReadLogRequest, call *response) error {
+	if address == "" {
+		return fmt.Errorf("the topology lacks node %d", call.nodeID)
+	}
 	received, err := nodev1.NewLogClient(r.client.GetConnection(address)).ReadLog(ctx, request)
 	if err != nil {
 		return fmt.Errorf("read the log of node %d at %s: %w", call.nodeID, address, err)
@@ -145,6 +155,7 @@ func (r *Reader) readNode(ctx context.Context, address string, request *nodev1.R
 		indexes[position.ShardId] = position.Index
 	}
 	call.results, call.hasMore = make(map[uint32]shardResult, len(received.Shards)), received.HasMore
+	call.leaderNodeIDs = received.LeaderNodeIds
 	for _, log := range received.Shards {
 		result := shardResult{failure: log.Failure}
 		if log.Batch != nil {
@@ -193,7 +204,10 @@ func (r *Reader) acceptResponse(call *response) (accepted []ShardEntries) {
 			shard.failures, shard.failedRoundCount = nil, 0
 		}
 		if result.failure != nodev1.ShardLog_FAILURE_NONE {
+			from.failureTime = time.Now()
 			r.changeSource(shard, result.failure)
+		} else if leaderID := call.leaderNodeIDs[shard.id]; leaderID != 0 && !call.hasMore && time.Since(r.getSource(leaderID).failureTime) > failureMemory {
+			shard.nodeID = leaderID
 		}
 	}
 	return accepted

@@ -54,7 +54,7 @@ func (s *store) checkLogRequest(request *nodev1.ReadLogRequest) error {
 }
 
 func (s *store) readLog(ctx context.Context, request *nodev1.ReadLogRequest) (*nodev1.ReadLogResponse, error) {
-	response := &nodev1.ReadLogResponse{}
+	response := &nodev1.ReadLogResponse{LeaderNodeIds: map[uint32]uint32{}}
 	var ranges []logstore.Range
 	for _, w := range s.workers {
 		// After an error, the action may still run, so nothing else may use its variables.
@@ -62,6 +62,9 @@ func (s *store) readLog(ctx context.Context, request *nodev1.ReadLogRequest) (*n
 			for _, position := range request.Positions {
 				if s.getWorker(position.ShardId) != w {
 					continue
+				}
+				if hosted := w.shards[position.ShardId]; request.NamesLeaders && hosted != nil && !hosted.IsLeader() && hosted.GetLeaderNodeID() != 0 {
+					response.LeaderNodeIds[position.ShardId] = hosted.GetLeaderNodeID()
 				}
 				if committed, failure := w.findCommittedRange(position); failure != nodev1.ShardLog_FAILURE_NONE {
 					response.Shards = append(response.Shards, &nodev1.ShardLog{ShardId: position.ShardId, Failure: failure})

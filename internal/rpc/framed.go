@@ -19,6 +19,8 @@ import (
 const (
 	// FramedMagic starts a connection. No HTTP/2 connection starts with its first byte.
 	FramedMagic   = "\x89ONELOG"
+	// FeedMagic, of the same size, starts a connection that carries one change feed instead.
+	FeedMagic     = "\x89CHANGE"
 	framedVersion = 1
 	// preambleSize covers the magic, the version (1 byte), the cluster ID (8) and the size of the caller (2).
 	preambleSize  = len(FramedMagic) + 1 + 8 + 2
@@ -35,6 +37,8 @@ type Preamble struct {
 	ClusterID uint64
 	Caller    Process
 	Class     request.Class
+	// IsFeed is set by ReadPreamble after FeedMagic.
+	IsFeed bool
 }
 
 func (p Preamble) encodePreamble() []byte {
@@ -53,7 +57,8 @@ func ReadPreamble(reader io.Reader) (p Preamble, err error) {
 		return p, err
 	}
 	magic, fields := string(fixed[:len(FramedMagic)]), fixed[len(FramedMagic):]
-	if version := fields[0]; magic != FramedMagic || version != framedVersion {
+	p.IsFeed = magic == FeedMagic
+	if version := fields[0]; magic != FramedMagic && !p.IsFeed || version != framedVersion {
 		return p, fmt.Errorf("protocol is %q version %d, but this release supports %q version %d", magic, version, FramedMagic, framedVersion)
 	}
 	size := binary.LittleEndian.Uint16(fields[9:])
@@ -104,7 +109,7 @@ func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID 
 		config.NextProtos = []string{"h2"}
 		connection = tls.Client(connection, config)
 	}
-	_, err = connection.Write(Preamble{clusterID, d.Caller, d.Class}.encodePreamble())
+	_, err = connection.Write(Preamble{ClusterID: clusterID, Caller: d.Caller, Class: d.Class}.encodePreamble())
 	return &FramedStream{connection}, err
 }
 

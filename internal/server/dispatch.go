@@ -52,7 +52,9 @@ func (d protocolDispatcher) ServerHandshake(plain net.Conn) (net.Conn, credentia
 	}
 	preamble, err := rpc.ReadPreamble(prefixed)
 	var discovery []byte
-	if err == nil {
+	if err == nil && preamble.IsFeed {
+		err = d.server.serveFramedFeed(secured, getAuthenticatedPrincipal(info), preamble)
+	} else if err == nil {
 		discovery = d.server.encodeDiscoveryFrame(preamble)
 		err = d.server.serveFramed(secured, getAuthenticatedPrincipal(info), preamble)
 	}

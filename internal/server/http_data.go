@@ -50,6 +50,8 @@ var routes = []route{
 	{http.MethodPost, "/v1/resolve/", nil, 0, decodeResolve, writeResolution},
 	{http.MethodPost, "/v1/txn", nil, jsonapi.MaxDocumentSize, decodeTransaction, writeTransaction},
 	{http.MethodGet, "/v1/scan", []string{"prefix", "start_after", "end_before", "reverse", "limit", "consistency", "allow_empty"}, 0, decodeScan, writePage},
+	{method: http.MethodGet, path: feedPath, parameters: feedParameters},
+	{method: http.MethodPost, path: feedPath, parameters: feedParameters},
 }
 
 // findRoute returns the route of a request, or else the methods of its path.
@@ -90,6 +92,10 @@ func (s *Server) serveData(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Accept-Encoding", "identity")
 		writeJSON(w, http.StatusUnsupportedMediaType, jsonapi.NewError(nil, request.NewRefusal(0,
 			request.NewInvalidError("Content-Encoding %.40q is not supported: send the body without it", coding))))
+		return
+	}
+	if route.path == feedPath {
+		s.serveHTTPFeed(w, r, route)
 		return
 	}
 	ctx, call := r.Context(), s.startUnaryCall(getHTTPConnection(r), security.GetPrincipal(r.TLS), &s.metrics.http)

@@ -57,6 +57,7 @@ func TestFeed_BalancesAtEachCutAndReproducesTheStoreThroughKillsPausesAndARebuil
 	require.NoError(t, c.Resume(1))
 	c.WaitHealthy()
 	c.WipeNode(2)
+	require.NoError(t, c.Restart(2))
 	c.WaitHealthy()
 	waitForCuts()
 	stopTransfers()

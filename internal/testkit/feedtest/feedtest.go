@@ -112,7 +112,7 @@ func (r *Replica) CheckBalances() error {
 	return nil
 }
 
-// RunTransfers sends transactions that move money between accounts, until ctx ends.
+// RunTransfers sends transactions that move money between accounts of different shards, until ctx ends.
 func RunTransfers(ctx context.Context, store *client.Client, senderCount int, interval time.Duration, seed uint64) {
 	var group sync.WaitGroup
 	for sender := range senderCount {
@@ -121,8 +121,8 @@ func RunTransfers(ctx context.Context, store *client.Client, senderCount int, in
 			for clock.Sleep(ctx, interval) == nil && ctx.Err() == nil {
 				amount, accounts := 1+random.Int64N(100), random.Perm(accountCount)
 				store.Do(ctx, &onelogv1.Request{Operations: []*onelogv1.Operation{
-					{Type: request.Increment, Key: fmt.Appendf(nil, "%s{bank%d}/%d", AccountPrefix, sender, accounts[0]), Delta: -amount},
-					{Type: request.Increment, Key: fmt.Appendf(nil, "%s{bank%d}/%d", AccountPrefix, sender, accounts[1]), Delta: amount},
+					{Type: request.Increment, Key: fmt.Appendf(nil, "%s%d", AccountPrefix, accounts[0]), Delta: -amount},
+					{Type: request.Increment, Key: fmt.Appendf(nil, "%s%d", AccountPrefix, accounts[1]), Delta: amount},
 				}})
 			}
 		})

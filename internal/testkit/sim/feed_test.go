@@ -17,6 +17,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/testkit/feedtest"
@@ -300,13 +301,10 @@ func TestFeed_RefusesACursorFromBeforeARecovery(t *testing.T) {
 		s.createWorkload()
 		replica := feedtest.NewReplica()
 		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
-		s.crashNodes(simdisk.PowerLoss, s.nodes[2:]...)
-		require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial), s.nodes[2:]...))
+		s.replaceMachines(s.nodes[1:]...)
+		_, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
 		require.ErrorIs(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}), client.ErrHistoryChanged)
-		for _, lost := range s.nodes[2:] {
-			lost.replaceDisk(simdisk.New(uint64(lost.id)))
-		}
-		s.startNodes()
 	})
 }
 

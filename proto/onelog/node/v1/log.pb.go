@@ -82,7 +82,9 @@ type ReadLogRequest struct {
 	// The last entry of each shard that the caller has. A term of 0 is not checked.
 	Positions []*CutPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The approximate size of the response. The node limits it.
-	MaxBytes      uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Asks for ReadLogResponse.leader_node_ids.
+	NamesLeaders  bool `protobuf:"varint,4,opt,name=names_leaders,json=namesLeaders,proto3" json:"names_leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,12 +140,21 @@ func (x *ReadLogRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *ReadLogRequest) GetNamesLeaders() bool {
+	if x != nil {
+		return x.NamesLeaders
+	}
+	return false
+}
+
 type ReadLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the shards that have entries or a failure.
 	Shards []*ShardLog `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The node has further committed entries.
-	HasMore       bool `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	HasMore bool `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// By shard ID, for the shards that another node is known to lead.
+	LeaderNodeIds map[uint32]uint32 `protobuf:"bytes,3,rep,name=leader_node_ids,json=leaderNodeIds,proto3" json:"leader_node_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +201,13 @@ func (x *ReadLogResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ReadLogResponse) GetLeaderNodeIds() map[uint32]uint32 {
+	if x != nil {
+		return x.LeaderNodeIds
+	}
+	return nil
 }
 
 type ShardLog struct {
@@ -371,15 +389,20 @@ var File_onelog_node_v1_log_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x18onelog/node/v1/log.proto\x12\x0eonelog.node.v1\x1a\x19onelog/node/v1/node.proto\"\x87\x01\n" +
+	"\x18onelog/node/v1/log.proto\x12\x0eonelog.node.v1\x1a\x19onelog/node/v1/node.proto\"\xac\x01\n" +
 	"\x0eReadLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x129\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1b.onelog.node.v1.CutPositionR\tpositions\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\"^\n" +
+	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x12#\n" +
+	"\rnames_leaders\x18\x04 \x01(\bR\fnamesLeaders\"\xfc\x01\n" +
 	"\x0fReadLogResponse\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.onelog.node.v1.ShardLogR\x06shards\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"\xfb\x01\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12Z\n" +
+	"\x0fleader_node_ids\x18\x03 \x03(\v22.onelog.node.v1.ReadLogResponse.LeaderNodeIdsEntryR\rleaderNodeIds\x1a@\n" +
+	"\x12LeaderNodeIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xfb\x01\n" +
 	"\bShardLog\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x120\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1a.onelog.node.v1.EntryBatchR\x05batch\x12:\n" +
@@ -416,7 +439,7 @@ func file_onelog_node_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_onelog_node_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_onelog_node_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_onelog_node_v1_log_proto_goTypes = []any{
 	(ShardLog_Failure)(0),    // 0: onelog.node.v1.ShardLog.Failure
 	(*ReadLogRequest)(nil),   // 1: onelog.node.v1.ReadLogRequest
@@ -424,24 +447,26 @@ var file_onelog_node_v1_log_proto_goTypes = []any{
 	(*ShardLog)(nil),         // 3: onelog.node.v1.ShardLog
 	(*WatchCutsRequest)(nil), // 4: onelog.node.v1.WatchCutsRequest
 	(*CutEvent)(nil),         // 5: onelog.node.v1.CutEvent
-	(*CutPosition)(nil),      // 6: onelog.node.v1.CutPosition
-	(*EntryBatch)(nil),       // 7: onelog.node.v1.EntryBatch
+	nil,                      // 6: onelog.node.v1.ReadLogResponse.LeaderNodeIdsEntry
+	(*CutPosition)(nil),      // 7: onelog.node.v1.CutPosition
+	(*EntryBatch)(nil),       // 8: onelog.node.v1.EntryBatch
 }
 var file_onelog_node_v1_log_proto_depIdxs = []int32{
-	6, // 0: onelog.node.v1.ReadLogRequest.positions:type_name -> onelog.node.v1.CutPosition
+	7, // 0: onelog.node.v1.ReadLogRequest.positions:type_name -> onelog.node.v1.CutPosition
 	3, // 1: onelog.node.v1.ReadLogResponse.shards:type_name -> onelog.node.v1.ShardLog
-	7, // 2: onelog.node.v1.ShardLog.batch:type_name -> onelog.node.v1.EntryBatch
-	0, // 3: onelog.node.v1.ShardLog.failure:type_name -> onelog.node.v1.ShardLog.Failure
-	6, // 4: onelog.node.v1.CutEvent.positions:type_name -> onelog.node.v1.CutPosition
-	1, // 5: onelog.node.v1.Log.ReadLog:input_type -> onelog.node.v1.ReadLogRequest
-	4, // 6: onelog.node.v1.Cuts.WatchCuts:input_type -> onelog.node.v1.WatchCutsRequest
-	2, // 7: onelog.node.v1.Log.ReadLog:output_type -> onelog.node.v1.ReadLogResponse
-	5, // 8: onelog.node.v1.Cuts.WatchCuts:output_type -> onelog.node.v1.CutEvent
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 2: onelog.node.v1.ReadLogResponse.leader_node_ids:type_name -> onelog.node.v1.ReadLogResponse.LeaderNodeIdsEntry
+	8, // 3: onelog.node.v1.ShardLog.batch:type_name -> onelog.node.v1.EntryBatch
+	0, // 4: onelog.node.v1.ShardLog.failure:type_name -> onelog.node.v1.ShardLog.Failure
+	7, // 5: onelog.node.v1.CutEvent.positions:type_name -> onelog.node.v1.CutPosition
+	1, // 6: onelog.node.v1.Log.ReadLog:input_type -> onelog.node.v1.ReadLogRequest
+	4, // 7: onelog.node.v1.Cuts.WatchCuts:input_type -> onelog.node.v1.WatchCutsRequest
+	2, // 8: onelog.node.v1.Log.ReadLog:output_type -> onelog.node.v1.ReadLogResponse
+	5, // 9: onelog.node.v1.Cuts.WatchCuts:output_type -> onelog.node.v1.CutEvent
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_log_proto_init() }
@@ -456,7 +481,7 @@ func file_onelog_node_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_log_proto_rawDesc), len(file_onelog_node_v1_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
