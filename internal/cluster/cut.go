@@ -27,11 +27,22 @@ type Cut struct {
 	Positions []*nodev1.CutPosition
 	// ClusterTimeMs is the latest cluster time of the leaders at the end of the cut, or 0 if none knows it.
 	ClusterTimeMs uint64
+	// HasPartialTransactions is set if the cut may have a decision, and only the intent of one of its parts.
+	HasPartialTransactions bool
 }
 
 // TakeCut makes one attempt with the leaders of survey. Each holds its writes for one round trip to the slowest
 // of them, and at most for holdTimeout. If a shard has no leader, no other one holds any write.
 func (c *Connections) TakeCut(ctx context.Context, survey *Survey, holdTimeout time.Duration) (*Cut, error) {
+	return c.takeCut(ctx, survey, holdTimeout, false)
+}
+
+// TakeSettledCut is TakeCut after a shard.DecisionHold of up to holdTimeout, so HasPartialTransactions is rarely set.
+func (c *Connections) TakeSettledCut(ctx context.Context, survey *Survey, holdTimeout time.Duration) (*Cut, error) {
+	return c.takeCut(ctx, survey, holdTimeout, true)
+}
+
+func (c *Connections) takeCut(ctx context.Context, survey *Survey, holdTimeout time.Duration, holdsDecisions bool) (*Cut, error) {
 	shardsByNode := make(map[uint32][]uint32)
 	for shardID := uint32(1); int(shardID) < len(survey.Shards); shardID++ {
 		leader := survey.Shards[shardID].Leader
@@ -72,11 +83,17 @@ func (c *Connections) TakeCut(ctx context.Context, survey *Survey, holdTimeout t
 	beginCut := func(index int) error {
 		return sendRequest(index, &nodev1.CutRequest{
 			ClusterId: survey.Topology.ClusterId, ShardIds: shardsByNode[nodeIDs[index]], HoldTimeoutMs: uint32(holdTimeout.Milliseconds()),
+			HoldsDecisions: holdsDecisions,
 		})
 	}
 	finishCut := func(index int) error { return sendRequest(index, &nodev1.CutRequest{}) }
+	steps := []func(int) error{openStream, beginCut, finishCut}
+	if holdsDecisions {
+		// The first request then starts the hold, and an empty one each step.
+		steps = append(steps, finishCut)
+	}
 	// No node starts a step before all have finished the previous one.
-	for _, step := range []func(int) error{openStream, beginCut, finishCut} {
+	for _, step := range steps {
 		if err := runStep(step); err != nil {
 			return nil, err
 		}
@@ -88,6 +105,7 @@ func mergeCutResponses(responses []*nodev1.CutResponse, shardCount int) (*Cut, e
 	cut := &Cut{Positions: make([]*nodev1.CutPosition, shardCount)}
 	for _, response := range responses {
 		cut.ClusterTimeMs = max(cut.ClusterTimeMs, response.ClusterTimeMs)
+		cut.HasPartialTransactions = cut.HasPartialTransactions || response.HasPartialTransactions
 		for _, position := range response.Positions {
 			if int(position.ShardId) < shardCount {
 				cut.Positions[position.ShardId] = position

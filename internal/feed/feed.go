@@ -51,7 +51,7 @@ type Consumer struct {
 //   - The cursor of a batch describes exactly that batch and the earlier ones. A batch has whole entries.
 //   - Per shard, the changes are those of consecutive committed entries, and follow any snapshot records of the
 //     same key that are older. A partition key is in one shard, which gives its order.
-//   - A cut is sent only while the cursor equals it, so never before the last snapshot is complete.
+//   - A cut is sent only while the cursor equals it, so never before the last snapshot is complete. It has only whole transactions.
 //   - An entry that cannot be read ends the feed with a Failure. None is skipped.
 type stream struct {
 	consumer Consumer
@@ -105,7 +105,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 	if consumer.Request.Cursor == "" && !consumer.Request.FromSnapshot {
 		startCtx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
-		if firstCut, err = logreader.TakeCut(startCtx, client); err != nil {
+		if firstCut, err = logreader.TakeSettledCut(startCtx, client); err != nil {
 			return err
 		}
 		s.moveToCut(firstCut.Positions)
@@ -114,7 +114,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		return err
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
-		ReaderID: s.getReaderID(), PrefersLeaders: true,
+		ReaderID: s.getReaderID(), PrefersLeaders: true, NeedsWholeTransactions: true,
 		Positions: slices.DeleteFunc(s.cursor.listPositions(), func(position *nodev1.CutPosition) bool {
 			return s.cursor.getShard(position.ShardId).isInSnapshot
 		}),
@@ -193,7 +193,7 @@ func (s *stream) sendEntries(batch *logreader.Batch) (err error) {
 		}
 	}
 	switch {
-	case batch.Cut != nil && s.cursor.isAtCut(batch.Cut.Positions):
+	case batch.Cut != nil && !batch.Cut.HasPartialTransactions && s.cursor.isAtCut(batch.Cut.Positions):
 		return s.sendBatch(nil, batch.Cut)
 	case len(s.builder.changeSets) > 0:
 		return s.sendBatch(s.builder.takeChangeSets(), nil)

@@ -1,6 +1,7 @@
 package logreader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,8 @@ import (
 const (
 	// maxPause bounds the wait for the result of an attempt, if its publisher hangs.
 	maxPause = attemptTimeoutFactor * maxHoldTimeout
-	// eventTimeout exceeds an interval, an attempt and a survey that waits for a hung node.
-	eventTimeout = 7 * time.Second
+	// eventTimeout exceeds a pause and a survey that waits for a hung node.
+	eventTimeout = 8 * time.Second
 	// maxCutCount cuts wait for a reader that is behind. A further one replaces the newest.
 	maxCutCount = 64
 )
@@ -31,15 +32,26 @@ type pendingCut struct {
 }
 
 // TakeCut returns the first cut that the cluster's publisher begins after the call. It repeats as cluster.Retry does.
-func TakeCut(ctx context.Context, client *cluster.Client) (cut *cluster.Cut, _ error) {
+func TakeCut(ctx context.Context, client *cluster.Client) (*cluster.Cut, error) {
+	return takeCut(ctx, client, false)
+}
+
+// TakeSettledCut is TakeCut for a cut without partial transactions.
+func TakeSettledCut(ctx context.Context, client *cluster.Client) (*cluster.Cut, error) {
+	return takeCut(ctx, client, true)
+}
+
+func takeCut(ctx context.Context, client *cluster.Client, needsWholeTransactions bool) (cut *cluster.Cut, _ error) {
 	err := cluster.Retry(ctx, func() error {
 		var failure error
-		err := watchCuts(ctx, client, func(event *nodev1.CutEvent) (isDone bool) {
-			if event.Failure != "" {
-				failure = errors.New(event.Failure)
+		err := watchCuts(ctx, client, needsWholeTransactions, func(event *nodev1.CutEvent) (isDone bool) {
+			if event.IsStarting {
+				return false
 			}
-			cut = decodeCut(event, client.GetTopology())
-			return !event.IsStarting
+			if cut = decodeCut(event, client.GetTopology(), needsWholeTransactions); cut == nil {
+				failure = errors.New(cmp.Or(event.Failure, "a shard has not logged its part of a committed transaction"))
+			}
+			return true
 		})
 		return errors.Join(err, failure)
 	})
@@ -49,21 +61,26 @@ func TakeCut(ctx context.Context, client *cluster.Client) (cut *cluster.Cut, _ e
 	return cut, nil
 }
 
-func decodeCut(event *nodev1.CutEvent, topology *nodev1.Topology) *cluster.Cut {
-	if len(event.Positions) != len(topology.Shards)-1 {
+// decodeCut returns nil unless the event has a usable cut.
+func decodeCut(event *nodev1.CutEvent, topology *nodev1.Topology, needsWholeTransactions bool) *cluster.Cut {
+	if len(event.Positions) != len(topology.Shards)-1 || needsWholeTransactions && event.HasPartialTransactions {
 		return nil
 	}
-	return &cluster.Cut{Positions: append([]*nodev1.CutPosition{nil}, event.Positions...), ClusterTimeMs: event.ClusterTimeMs}
+	return &cluster.Cut{
+		Positions: append([]*nodev1.CutPosition{nil}, event.Positions...), ClusterTimeMs: event.ClusterTimeMs,
+		HasPartialTransactions: event.HasPartialTransactions,
+	}
 }
 
 // watchCuts passes handle the events of the first node of the metadata group that answers. It returns
 // nil when handle is done, and otherwise after the failure of a publisher that has answered, or of all.
-func watchCuts(ctx context.Context, client *cluster.Client, handle func(*nodev1.CutEvent) (isDone bool)) error {
+func watchCuts(ctx context.Context, client *cluster.Client, needsWholeTransactions bool, handle func(*nodev1.CutEvent) (isDone bool)) error {
 	topology := client.GetTopology()
+	request := &nodev1.WatchCutsRequest{ClusterId: topology.ClusterId, NeedsWholeTransactions: needsWholeTransactions}
 	var failures []error
 	for _, nodeID := range slices.Sorted(slices.Values(topology.Shards[keyspace.MetadataShard].NodeIds)) {
 		address, hasAnswered := planner.FindNode(topology, nodeID).GetClientAddress(), false
-		err := watchPublisher(ctx, client, address, func(event *nodev1.CutEvent) bool {
+		err := watchPublisher(ctx, client, address, request, func(event *nodev1.CutEvent) bool {
 			hasAnswered = true
 			return handle(event)
 		})
@@ -78,7 +95,7 @@ func watchCuts(ctx context.Context, client *cluster.Client, handle func(*nodev1.
 	return errors.Join(failures...)
 }
 
-func watchPublisher(ctx context.Context, client *cluster.Client, address string, handle func(*nodev1.CutEvent) (isDone bool)) error {
+func watchPublisher(ctx context.Context, client *cluster.Client, address string, request *nodev1.WatchCutsRequest, handle func(*nodev1.CutEvent) bool) error {
 	// The short timeout of this call excludes a hung node.
 	if _, err := client.GetStatus(ctx, address, true); err != nil {
 		return err
@@ -87,7 +104,7 @@ func watchPublisher(ctx context.Context, client *cluster.Client, address string,
 	defer cancel(nil)
 	timer := time.AfterFunc(eventTimeout, func() { cancel(fmt.Errorf("no cut was attempted for %s", eventTimeout)) })
 	defer timer.Stop()
-	stream, err := nodev1.NewCutsClient(client.GetConnection(address)).WatchCuts(ctx, &nodev1.WatchCutsRequest{ClusterId: client.GetTopology().ClusterId})
+	stream, err := nodev1.NewCutsClient(client.GetConnection(address)).WatchCuts(ctx, request)
 	for err == nil {
 		var event *nodev1.CutEvent
 		if event, err = stream.Recv(); err == nil && handle(event) {
@@ -101,7 +118,7 @@ func watchPublisher(ctx context.Context, client *cluster.Client, address string,
 // receiveCuts queues cuts until ctx ends.
 func (r *Reader) receiveCuts(ctx context.Context) {
 	for {
-		_ = watchCuts(ctx, r.client, func(event *nodev1.CutEvent) bool {
+		_ = watchCuts(ctx, r.client, r.options.NeedsWholeTransactions, func(event *nodev1.CutEvent) bool {
 			r.handleCutEvent(event)
 			return false
 		})
@@ -119,7 +136,7 @@ func (r *Reader) handleCutEvent(event *nodev1.CutEvent) {
 	r.pauseEndTime = time.Time{}
 	if event.IsStarting {
 		r.pauseEndTime = time.Now().Add(maxPause)
-	} else if cut := decodeCut(event, r.client.GetTopology()); cut != nil {
+	} else if cut := decodeCut(event, r.client.GetTopology(), r.options.NeedsWholeTransactions); cut != nil {
 		r.cuts = append(r.cuts[:min(len(r.cuts), maxCutCount-1)], pendingCut{cut, time.Now()})
 		for _, shard := range r.shards {
 			// The terms of one log never fall. Without this check, a shard that has lost entries would only seem idle.

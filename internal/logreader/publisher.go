@@ -2,7 +2,6 @@ package logreader
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -17,7 +16,9 @@ import (
 
 const (
 	// cutInterval separates the starts of two attempts, unless a new subscriber has yet to get its first.
-	cutInterval, minCutInterval = time.Second, 100 * time.Millisecond
+	cutInterval = time.Second
+	// An attempt is followed by a pause of pauseFactor times its duration, so that slow cuts do not slow a cluster further.
+	pauseFactor, minCutPause, maxCutPause = 9, 100 * time.Millisecond, 3 * time.Second
 	// A hold lasts for one round trip to the slowest leader. Its timeout doubles with each failed attempt.
 	minHoldTimeout, maxHoldTimeout = 50 * time.Millisecond, 500 * time.Millisecond
 	// An attempt, during which readers pause, may take this many hold timeouts.
@@ -35,16 +36,21 @@ type CutPublisher struct {
 	hasJoiners   chan struct{}
 	stopped      chan struct{}
 
-	mutex sync.Mutex
-	// subscribers has true for those that have seen the start of an attempt.
-	subscribers map[chan *nodev1.CutEvent]bool
+	mutex       sync.Mutex
+	subscribers map[chan *nodev1.CutEvent]*subscriber
+}
+
+type subscriber struct {
+	needsWholeTransactions bool
+	// hasStarted is set once the subscriber has seen the start of an attempt.
+	hasStarted bool
 }
 
 // NewCutPublisher returns a publisher, whose Run the caller must call. loadTopology may return nil.
 func NewCutPublisher(loadTopology func() *nodev1.Topology, dial cluster.DialFunc) *CutPublisher {
 	return &CutPublisher{
 		loadTopology: loadTopology, dial: dial, hasJoiners: make(chan struct{}, 1), stopped: make(chan struct{}),
-		subscribers: map[chan *nodev1.CutEvent]bool{},
+		subscribers: map[chan *nodev1.CutEvent]*subscriber{},
 	}
 }
 
@@ -55,7 +61,7 @@ func (p *CutPublisher) WatchCuts(request *nodev1.WatchCutsRequest, stream nodev1
 	}
 	events := make(chan *nodev1.CutEvent, maxEventCount)
 	p.mutex.Lock()
-	p.subscribers[events] = false
+	p.subscribers[events] = &subscriber{needsWholeTransactions: request.NeedsWholeTransactions}
 	p.mutex.Unlock()
 	defer func() {
 		p.mutex.Lock()
@@ -80,23 +86,23 @@ func (p *CutPublisher) WatchCuts(request *nodev1.WatchCutsRequest, stream nodev1
 	}
 }
 
-// publishEvent returns the number of subscribers.
-func (p *CutPublisher) publishEvent(event *nodev1.CutEvent) int {
+// publishEvent describes the subscribers that remain.
+func (p *CutPublisher) publishEvent(event *nodev1.CutEvent) (hasSubscribers, needsWholeTransactions bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for events, hasStarted := range p.subscribers {
-		if !hasStarted && !event.IsStarting {
+	for events, current := range p.subscribers {
+		if !current.hasStarted && !event.IsStarting {
 			continue
 		}
 		select {
 		case events <- event:
-			p.subscribers[events] = true
+			current.hasStarted, needsWholeTransactions = true, needsWholeTransactions || current.needsWholeTransactions
 		default:
 			close(events)
 			delete(p.subscribers, events)
 		}
 	}
-	return len(p.subscribers)
+	return len(p.subscribers) > 0, needsWholeTransactions
 }
 
 // Run returns when ctx ends.
@@ -119,37 +125,47 @@ func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topolog
 	client := cluster.NewClient(cluster.NewConnections(p.dial), topology)
 	defer client.Close()
 	survey := client.TakeSurvey(ctx)
-	for holdTimeout := minHoldTimeout; p.publishEvent(&nodev1.CutEvent{IsStarting: true}) > 0; {
-		startTime := time.Now()
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeoutFactor*holdTimeout)
-		cut, err := client.TakeCut(attemptCtx, survey, holdTimeout)
-		cancel()
-		if err == nil && cut.ClusterTimeMs == 0 {
-			err = fmt.Errorf("none of the leaders of %d shards knows cluster time", len(cut.Positions)-1)
-		}
-		if err == nil {
-			p.publishEvent(&nodev1.CutEvent{Positions: cut.Positions[1:], ClusterTimeMs: cut.ClusterTimeMs})
-			holdTimeout = max(holdTimeout/2, minHoldTimeout)
-		} else {
-			p.publishEvent(&nodev1.CutEvent{Failure: err.Error()})
-			holdTimeout = min(2*holdTimeout, maxHoldTimeout)
-		}
-		if clock.Sleep(ctx, minCutInterval) != nil {
+	for holdTimeout := minHoldTimeout; ; {
+		hasSubscribers, needsWholeTransactions := p.publishEvent(&nodev1.CutEvent{IsStarting: true})
+		if !hasSubscribers {
 			return
 		}
-		hasJoiners := p.hasJoiners
-		if err != nil {
-			// A failed attempt may have held writes for its whole timeout.
-			hasJoiners = nil
+		startTime := time.Now()
+		event := attemptCut(ctx, client, survey, holdTimeout, needsWholeTransactions)
+		p.publishEvent(event)
+		if event.Failure != "" || needsWholeTransactions && event.HasPartialTransactions {
+			holdTimeout = min(2*holdTimeout, maxHoldTimeout)
+		} else {
+			holdTimeout = max(holdTimeout/2, minHoldTimeout)
+		}
+		if clock.Sleep(ctx, min(max(pauseFactor*time.Since(startTime), minCutPause), maxCutPause)) != nil {
+			return
 		}
 		select {
 		case <-time.After(time.Until(startTime.Add(cutInterval))):
-		case <-hasJoiners:
+		case <-p.hasJoiners:
 		case <-ctx.Done():
 			return
 		}
-		if err != nil {
+		if event.Failure != "" {
 			survey = client.TakeSurvey(ctx)
 		}
+	}
+}
+
+func attemptCut(ctx context.Context, client *cluster.Client, survey *cluster.Survey, holdTimeout time.Duration, holdsDecisions bool) *nodev1.CutEvent {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeoutFactor*holdTimeout)
+	defer cancel()
+	takeCut := client.TakeCut
+	if holdsDecisions {
+		takeCut = client.TakeSettledCut
+	}
+	switch cut, err := takeCut(ctx, survey, holdTimeout); {
+	case err != nil:
+		return &nodev1.CutEvent{Failure: err.Error()}
+	case cut.ClusterTimeMs == 0:
+		return &nodev1.CutEvent{Failure: "no leader knows cluster time"}
+	default:
+		return &nodev1.CutEvent{Positions: cut.Positions[1:], ClusterTimeMs: cut.ClusterTimeMs, HasPartialTransactions: cut.HasPartialTransactions}
 	}
 }

@@ -60,6 +60,8 @@ type Options struct {
 	// PrefersLeaders moves a shard from a follower to its leader once the reader has caught up. A follower of a
 	// quiet shard learns of a commit up to 100 ms later.
 	PrefersLeaders bool
+	// NeedsWholeTransactions makes the reader return no cut with HasPartialTransactions.
+	NeedsWholeTransactions bool
 	// OmitsCuts makes a reader that takes and returns no cuts.
 	OmitsCuts bool
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
@@ -16,11 +17,16 @@ import (
 // It is half of the wait after which a shard refuses a write.
 const maxHoldTimeout = 500 * time.Millisecond
 
-// heldShard is a local shard of a cut. Only its worker uses replica and cut, which are nil if the first step has failed.
+// maxDecisionHoldTimeout is the further delay of a transaction across shards. The sum stays below that wait.
+const maxDecisionHoldTimeout = 400 * time.Millisecond
+
+// heldShard is a local shard of a cut. Only its worker changes replica and cut, which are nil if the first step has failed.
 type heldShard struct {
 	shardID uint32
 	replica *shard.Shard
 	cut     *shard.Cut
+	// releaseDecisions is nil without a hold of decisions.
+	releaseDecisions func()
 }
 
 // stepResult is the result of one step of a cut on one shard.
@@ -66,6 +72,16 @@ func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) e
 		}
 		shards = append(shards, &heldShard{shardID: shardID})
 	}
+	holdTimeout, releaseDecisions := time.Duration(request.HoldTimeoutMs)*time.Millisecond, func() {}
+	if request.HoldsDecisions {
+		var settled <-chan stepResult
+		settled, releaseDecisions = s.holdDecisions(shards)
+		defer releaseDecisions()
+		defer time.AfterFunc(min(holdTimeout, maxDecisionHoldTimeout), releaseDecisions).Stop()
+		if err := finishStep(ctx, stream, settled, len(shards)); err != nil {
+			return err
+		}
+	}
 	results := make(chan stepResult, len(shards))
 	s.postToShards(shards, func(w *worker, held *heldShard) {
 		err := fmt.Errorf("%w: this node has no replica of shard %d", consensus.ErrRefused, held.shardID)
@@ -75,6 +91,7 @@ func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) e
 		}
 		results <- stepResult{err: err}
 	})
+	releaseDecisions()
 	releaseHolds := func() {
 		s.postToShards(shards, func(_ *worker, held *heldShard) {
 			if held.cut != nil {
@@ -83,15 +100,8 @@ func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) e
 		})
 	}
 	defer releaseHolds()
-	defer time.AfterFunc(min(time.Duration(request.HoldTimeoutMs)*time.Millisecond, maxHoldTimeout), releaseHolds).Stop()
-	if _, err := collectResults(ctx, results, len(shards)); err != nil {
-		return err
-	}
-	if err := stream.Send(&nodev1.CutResponse{}); err != nil {
-		return err
-	}
-
-	if _, err := stream.Recv(); err != nil {
+	defer time.AfterFunc(min(holdTimeout, maxHoldTimeout), releaseHolds).Stop()
+	if err := finishStep(ctx, stream, results, len(shards)); err != nil {
 		return err
 	}
 	s.postToShards(shards, func(_ *worker, held *heldShard) {
@@ -105,7 +115,44 @@ func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) e
 	if err != nil {
 		return err
 	}
-	return stream.Send(&nodev1.CutResponse{Positions: positions, ClusterTimeMs: clusterTime})
+	return stream.Send(&nodev1.CutResponse{
+		Positions: positions, ClusterTimeMs: clusterTime,
+		HasPartialTransactions: slices.ContainsFunc(shards, func(held *heldShard) bool { return held.cut.HasPartialTransactions }),
+	})
+}
+
+// finishStep answers once all shards have a result, and waits for the request of the next step.
+func finishStep(ctx context.Context, stream nodev1.Node_TakeCutServer, results <-chan stepResult, count int) error {
+	if _, err := collectResults(ctx, results, count); err != nil {
+		return err
+	}
+	if err := stream.Send(&nodev1.CutResponse{}); err != nil {
+		return err
+	}
+	_, err := stream.Recv()
+	return err
+}
+
+// holdDecisions returns one result per shard, at the latest after release, which is idempotent.
+func (s *store) holdDecisions(shards []*heldShard) (_ <-chan stepResult, release func()) {
+	settled := make(chan stepResult, len(shards))
+	s.postToShards(shards, func(w *worker, held *heldShard) {
+		hosted := w.shards[held.shardID]
+		if hosted == nil {
+			// The first step fails.
+			settled <- stepResult{}
+			return
+		}
+		hold := hosted.HoldDecisions(func() { settled <- stepResult{} })
+		held.releaseDecisions = func() { hosted.ReleaseDecisions(hold) }
+	})
+	return settled, sync.OnceFunc(func() {
+		s.postToShards(shards, func(_ *worker, held *heldShard) {
+			if held.releaseDecisions != nil {
+				held.releaseDecisions()
+			}
+		})
+	})
 }
 
 // postToShards runs action for each shard on its worker, after the actions of earlier calls. It does not block.

@@ -45,5 +45,6 @@ func (s *Shard) StartCall(call *Call) {
 func (s *Shard) ResumeCall(call *Call, response *onelogv1.Response) {
 	if call.leadership == s.leader {
 		call.OnResponse(response)
+		s.reportSettled()
 	}
 }

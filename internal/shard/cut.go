@@ -22,6 +22,10 @@ import (
 // depends on the hold or on a clock. ReleaseHold may end it at any time, and FinishCut then fails if a later entry
 // has committed.
 type Cut struct {
+	// HasPartialTransactions is false if, at BeginCut, every decision in the log had all its parts committed. Those are
+	// then in the cut, by the first invariant. If that holds for all shards, the cut has each transaction whole or not at all.
+	HasPartialTransactions bool
+
 	leadership *leadership
 	isHolding  bool
 	lastIndex  uint64
@@ -39,7 +43,7 @@ func (s *Shard) BeginCut() (*Cut, error) {
 	}
 	s.proposeEntry()
 	s.leader.holdCount++
-	return &Cut{leadership: s.leader, isHolding: true, lastIndex: s.GetLastIndex()}, nil
+	return &Cut{HasPartialTransactions: s.hasOpenDecisions(), leadership: s.leader, isHolding: true, lastIndex: s.GetLastIndex()}, nil
 }
 
 // ReleaseHold starts the writes that wait for cut. It is idempotent.

@@ -63,8 +63,9 @@ type Shard struct {
 
 	backlog backlog
 	// waiting are tasks that cannot start yet, in order of arrival.
-	waiting      []*Task
-	waitingTicks int
+	waiting       []*Task
+	waitingTicks  int
+	decisionHolds []*DecisionHold
 	// refusesWrites is set once writes have waited in vain for throttling to end.
 	refusesWrites bool
 	// isStarted is false during recovery.

@@ -69,7 +69,7 @@ func (s *Shard) startWrite(task *Task) {
 		s.refuseTask(task, request.ReasonCommitStalled, "a majority of shard %d cannot append, because its disks are full or stalled: see onelog status")
 	case s.refusesWrites && rules.obeysWaitLimit && s.IsThrottled():
 		s.refuseThrottled(task)
-	case isStalled, s.mustWait(), !s.IsReadyLeader():
+	case isStalled, s.mustWait(), !s.IsReadyLeader(), s.isDecisionHeld(task):
 		s.addWaiting(task)
 	default:
 		s.evaluateTask(task)

@@ -271,10 +271,12 @@ func (x *ShardLog) GetFailure() ShardLog_Failure {
 }
 
 type WatchCutsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// While a subscriber sets it, each attempt first lets the decided transactions complete.
+	NeedsWholeTransactions bool `protobuf:"varint,2,opt,name=needs_whole_transactions,json=needsWholeTransactions,proto3" json:"needs_whole_transactions,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *WatchCutsRequest) Reset() {
@@ -314,6 +316,13 @@ func (x *WatchCutsRequest) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *WatchCutsRequest) GetNeedsWholeTransactions() bool {
+	if x != nil {
+		return x.NeedsWholeTransactions
+	}
+	return false
+}
+
 // Each attempt has an event with is_starting, and then one with positions or a failure.
 type CutEvent struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -321,10 +330,11 @@ type CutEvent struct {
 	// Ordered by shard ID, from 1.
 	Positions []*CutPosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Unix milliseconds.
-	ClusterTimeMs uint64 `protobuf:"varint,3,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterTimeMs          uint64 `protobuf:"varint,3,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
+	Failure                string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	HasPartialTransactions bool   `protobuf:"varint,5,opt,name=has_partial_transactions,json=hasPartialTransactions,proto3" json:"has_partial_transactions,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CutEvent) Reset() {
@@ -385,6 +395,13 @@ func (x *CutEvent) GetFailure() string {
 	return ""
 }
 
+func (x *CutEvent) GetHasPartialTransactions() bool {
+	if x != nil {
+		return x.HasPartialTransactions
+	}
+	return false
+}
+
 var File_onelog_node_v1_log_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_log_proto_rawDesc = "" +
@@ -411,16 +428,18 @@ const file_onelog_node_v1_log_proto_rawDesc = "" +
 	"\fFAILURE_NONE\x10\x00\x12\x17\n" +
 	"\x13FAILURE_UNAVAILABLE\x10\x01\x12\x15\n" +
 	"\x11FAILURE_TRUNCATED\x10\x02\x12\x19\n" +
-	"\x15FAILURE_OTHER_HISTORY\x10\x03\"1\n" +
+	"\x15FAILURE_OTHER_HISTORY\x10\x03\"k\n" +
 	"\x10WatchCutsRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xa8\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
+	"\x18needs_whole_transactions\x18\x02 \x01(\bR\x16needsWholeTransactions\"\xe2\x01\n" +
 	"\bCutEvent\x12\x1f\n" +
 	"\vis_starting\x18\x01 \x01(\bR\n" +
 	"isStarting\x129\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1b.onelog.node.v1.CutPositionR\tpositions\x12&\n" +
 	"\x0fcluster_time_ms\x18\x03 \x01(\x04R\rclusterTimeMs\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure2Q\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x128\n" +
+	"\x18has_partial_transactions\x18\x05 \x01(\bR\x16hasPartialTransactions2Q\n" +
 	"\x03Log\x12J\n" +
 	"\aReadLog\x12\x1e.onelog.node.v1.ReadLogRequest\x1a\x1f.onelog.node.v1.ReadLogResponse2Q\n" +
 	"\x04Cuts\x12I\n" +

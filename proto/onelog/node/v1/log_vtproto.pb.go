@@ -103,6 +103,7 @@ func (m *WatchCutsRequest) CloneVT() *WatchCutsRequest {
 	}
 	r := new(WatchCutsRequest)
 	r.ClusterId = m.ClusterId
+	r.NeedsWholeTransactions = m.NeedsWholeTransactions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -122,6 +123,7 @@ func (m *CutEvent) CloneVT() *CutEvent {
 	r.IsStarting = m.IsStarting
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.Failure = m.Failure
+	r.HasPartialTransactions = m.HasPartialTransactions
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*CutPosition, len(rhs))
 		for k, v := range rhs {
@@ -264,6 +266,9 @@ func (this *WatchCutsRequest) EqualVT(that *WatchCutsRequest) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
+	if this.NeedsWholeTransactions != that.NeedsWholeTransactions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -304,6 +309,9 @@ func (this *CutEvent) EqualVT(that *CutEvent) bool {
 		return false
 	}
 	if this.Failure != that.Failure {
+		return false
+	}
+	if this.HasPartialTransactions != that.HasPartialTransactions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -535,6 +543,16 @@ func (m *WatchCutsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsWholeTransactions {
+		i--
+		if m.NeedsWholeTransactions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ClusterId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
@@ -573,6 +591,16 @@ func (m *CutEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPartialTransactions {
+		i--
+		if m.HasPartialTransactions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Failure) > 0 {
 		i -= len(m.Failure)
@@ -692,6 +720,9 @@ func (m *WatchCutsRequest) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
+	if m.NeedsWholeTransactions {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -717,6 +748,9 @@ func (m *CutEvent) SizeVT() (n int) {
 	l = len(m.Failure)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasPartialTransactions {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1224,6 +1258,26 @@ func (m *WatchCutsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsWholeTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsWholeTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1380,6 +1434,26 @@ func (m *CutEvent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPartialTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1904,6 +1978,26 @@ func (m *WatchCutsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsWholeTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsWholeTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2064,6 +2158,26 @@ func (m *CutEvent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Failure = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPartialTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3419,8 +3419,10 @@ type CutRequest struct {
 	ShardIds  []uint32               `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
 	// The longest time for which the shards hold their writes. The node limits it.
 	HoldTimeoutMs uint32 `protobuf:"varint,3,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The request only starts a shard.DecisionHold, and a further empty request starts the first step.
+	HoldsDecisions bool `protobuf:"varint,4,opt,name=holds_decisions,json=holdsDecisions,proto3" json:"holds_decisions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CutRequest) Reset() {
@@ -3474,13 +3476,22 @@ func (x *CutRequest) GetHoldTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *CutRequest) GetHoldsDecisions() bool {
+	if x != nil {
+		return x.HoldsDecisions
+	}
+	return false
+}
+
 type CutResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Positions []*CutPosition         `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Unix milliseconds, or 0 while the node does not know cluster time.
 	ClusterTimeMs uint64 `protobuf:"varint,2,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// One of the shards has a decision of which the cut may lack a part.
+	HasPartialTransactions bool `protobuf:"varint,3,opt,name=has_partial_transactions,json=hasPartialTransactions,proto3" json:"has_partial_transactions,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CutResponse) Reset() {
@@ -3525,6 +3536,13 @@ func (x *CutResponse) GetClusterTimeMs() uint64 {
 		return x.ClusterTimeMs
 	}
 	return 0
+}
+
+func (x *CutResponse) GetHasPartialTransactions() bool {
+	if x != nil {
+		return x.HasPartialTransactions
+	}
+	return false
 }
 
 // CutPosition is the last entry that a cut has of one shard. That entry is committed.
@@ -4701,16 +4719,18 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x01\n" +
 	"\n" +
 	"CutRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\x12&\n" +
-	"\x0fhold_timeout_ms\x18\x03 \x01(\rR\rholdTimeoutMs\"p\n" +
+	"\x0fhold_timeout_ms\x18\x03 \x01(\rR\rholdTimeoutMs\x12'\n" +
+	"\x0fholds_decisions\x18\x04 \x01(\bR\x0eholdsDecisions\"\xaa\x01\n" +
 	"\vCutResponse\x129\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1b.onelog.node.v1.CutPositionR\tpositions\x12&\n" +
-	"\x0fcluster_time_ms\x18\x02 \x01(\x04R\rclusterTimeMs\"y\n" +
+	"\x0fcluster_time_ms\x18\x02 \x01(\x04R\rclusterTimeMs\x128\n" +
+	"\x18has_partial_transactions\x18\x03 \x01(\bR\x16hasPartialTransactions\"y\n" +
 	"\vCutPosition\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12%\n" +
 	"\x0ehistory_number\x18\x02 \x01(\x06R\rhistoryNumber\x12\x14\n" +

@@ -1042,6 +1042,7 @@ func (m *CutRequest) CloneVT() *CutRequest {
 	r := new(CutRequest)
 	r.ClusterId = m.ClusterId
 	r.HoldTimeoutMs = m.HoldTimeoutMs
+	r.HoldsDecisions = m.HoldsDecisions
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1064,6 +1065,7 @@ func (m *CutResponse) CloneVT() *CutResponse {
 	}
 	r := new(CutResponse)
 	r.ClusterTimeMs = m.ClusterTimeMs
+	r.HasPartialTransactions = m.HasPartialTransactions
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*CutPosition, len(rhs))
 		for k, v := range rhs {
@@ -2966,6 +2968,9 @@ func (this *CutRequest) EqualVT(that *CutRequest) bool {
 	if this.HoldTimeoutMs != that.HoldTimeoutMs {
 		return false
 	}
+	if this.HoldsDecisions != that.HoldsDecisions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3000,6 +3005,9 @@ func (this *CutResponse) EqualVT(that *CutResponse) bool {
 		}
 	}
 	if this.ClusterTimeMs != that.ClusterTimeMs {
+		return false
+	}
+	if this.HasPartialTransactions != that.HasPartialTransactions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6363,6 +6371,16 @@ func (m *CutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HoldsDecisions {
+		i--
+		if m.HoldsDecisions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HoldTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldTimeoutMs))
 		i--
@@ -6426,6 +6444,16 @@ func (m *CutResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPartialTransactions {
+		i--
+		if m.HasPartialTransactions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ClusterTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMs))
@@ -8358,6 +8386,9 @@ func (m *CutRequest) SizeVT() (n int) {
 	if m.HoldTimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HoldTimeoutMs))
 	}
+	if m.HoldsDecisions {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8376,6 +8407,9 @@ func (m *CutResponse) SizeVT() (n int) {
 	}
 	if m.ClusterTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMs))
+	}
+	if m.HasPartialTransactions {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16270,6 +16304,26 @@ func (m *CutRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsDecisions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsDecisions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16374,6 +16428,26 @@ func (m *CutResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPartialTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25712,6 +25786,26 @@ func (m *CutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsDecisions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsDecisions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25816,6 +25910,26 @@ func (m *CutResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPartialTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPartialTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
