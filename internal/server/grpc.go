@@ -36,7 +36,7 @@ const (
 	streamWorkerCount = 64
 )
 
-// NewGRPCServer returns a server with the KV, health and reflection services.
+// NewGRPCServer returns a server with the KV, Feed, health and reflection services.
 // Any service that the caller adds is open only to nodes and administrators, but for isBackupMethod.
 // tlsConfig is nil for plaintext. Its listener must come from WrapListener.
 func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
@@ -44,6 +44,7 @@ func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
 		grpc.InTapHandle(s.authorizeCall), grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
 	registrar := chargingRegistrar{server: s, target: grpcServer}
 	onelogv1.RegisterKVServer(registrar, kvService{server: s})
+	onelogv1.RegisterFeedServer(registrar, feedService{server: s})
 	s.registerHealth(registrar)
 	reflection.Register(grpcServer)
 	return grpcServer
@@ -63,7 +64,7 @@ func getAuthenticatedPrincipal(authentication credentials.AuthInfo) *security.Pr
 
 // isPublicMethod reports whether any certificate of the CA may call method.
 func isPublicMethod(method string) bool {
-	return strings.HasPrefix(method, "/onelog.v1.KV/") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, reflectionPrefix)
+	return strings.HasPrefix(method, "/onelog.v1.") || strings.HasPrefix(method, "/grpc.health.") || strings.HasPrefix(method, reflectionPrefix)
 }
 
 // isBackupMethod reports whether the role backup may call method. None of these changes data, members or the topology.
@@ -127,7 +128,7 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		return handler(service, stream)
 	}
 	charged := &chargedStream{ServerStream: stream, receiver: s.newMessageReceiver(stream.Context(), func() {})}
-	charged.receiver.acceptsOnlySmallMessages = true
+	charged.receiver.acceptsOnlySmallMessages = info.FullMethod != onelogv1.Feed_ReadChanges_FullMethodName
 	defer charged.releaseMessage()
 	return handler(service, charged)
 }

@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"cluster"},
 	{"logreader"},
 	{"backup"},
-	{"recovery"},
+	{"feed", "recovery"},
 	{"server"},
 	{"daemon", "servercmd", "settings"},
 	{"devcluster", "testkit/history"},
