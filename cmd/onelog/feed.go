@@ -103,7 +103,9 @@ func (f *feedCommand) readCluster(ctx context.Context) error {
 		if elapsed := time.Since(failureTime); elapsed >= f.timeout {
 			cancel(fmt.Errorf("no node has served the feed for %s; last error: %w", f.timeout, err))
 		} else if elapsed >= retryNoticeDelay {
-			limiter.Do(func() { fmt.Fprintf(f.ErrOrStderr(), "Retrying (--timeout %s): %s\n", f.timeout, escapeText(err.Error())) })
+			limiter.Do(func() {
+				fmt.Fprintf(f.ErrOrStderr(), "Retrying (--timeout %s): %s\n", f.timeout, escapeText(err.Error()))
+			})
 		}
 	}
 	err = connection.ReadChanges(ctx, options, func(batch *onelogv1.ChangeBatch) error {

@@ -18,7 +18,7 @@ import (
 // HTTP/2, so that a node's event loop can serve it. docs/reference/framed-protocol.md describes it.
 const (
 	// FramedMagic starts a connection. No HTTP/2 connection starts with its first byte.
-	FramedMagic   = "\x89ONELOG"
+	FramedMagic = "\x89ONELOG"
 	// FeedMagic, of the same size, starts a connection that carries one change feed instead.
 	FeedMagic     = "\x89CHANGE"
 	framedVersion = 1
