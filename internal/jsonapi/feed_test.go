@@ -23,7 +23,7 @@ func TestAppendChangeLines_RoundTripsAnyBytesAndTimesInOneLine(t *testing.T) {
 			Changes []Record  `json:"changes"`
 		}
 		require.NoError(t, json.Unmarshal(line, &decoded))
-		expected := Record{Version: 1}
+		expected := Record{Version: new(uint64(1))}
 		expected.Key, expected.KeyBase64 = encodeBytes(change.Key)
 		expected.Value, expected.ValueBase64 = encodeBytes(change.Value)
 		require.Equal(t, []Record{expected}, decoded.Changes)
